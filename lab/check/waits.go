@@ -102,7 +102,9 @@ func (s settledCheck) checkWaits(who string, w Window) {
 func (s settledCheck) checkWaitsEnd(who string, w Window, a *Audit) {
 	plan := s.s.Settlement
 	hasAged := plan.ForgetAfter > 0 && a.At >= plan.AgedOut()
-	if s.losses.vanished && (!hasAged || !plan.Ephemeral) {
+	// A lasting node that has aged out holds windows open for a minute longer than they take to heal.
+	isHeld := plan.ForgetAfter > 0 && !plan.Ephemeral && a.At < plan.Calm+scenario.HealFor+time.Minute
+	if isHeld || s.losses.vanished && (!hasAged || !plan.Ephemeral) {
 		return
 	}
 	var awaited []Name

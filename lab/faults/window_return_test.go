@@ -107,3 +107,19 @@ func TestNoRowStaysUntakenAfterAnOutageOfTwelveDays(t *testing.T) {
 		})
 	})
 }
+
+func TestFinalMinutesStayFinalWhenAPausedNodeReturns(t *testing.T) {
+	each(t, map[string]time.Duration{"two epochs": 20 * time.Second, "minutes": 150 * time.Second}, func(t *testing.T, lasts time.Duration) {
+		w := startMidMinute(t, inRegions(t, ordinary, 3, 2))
+		end := w.writeFor(4*time.Minute) - 2*time.Minute
+		for _, m := range []int{2, 4} {
+			w.Pause(m)
+			w.until(w.Now() + lasts)
+			w.Resume(m)
+			for i := 0; i < 35 && !t.Failed(); i++ {
+				w.until(w.Now() + 2*time.Second)
+				w.expectFinal(end, time.Minute, 0)
+			}
+		}
+	})
+}

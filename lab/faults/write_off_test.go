@@ -259,3 +259,18 @@ func TestWritesOfANodeThatMayHaveAgedOutSaySoAndAmendTheirMinute(t *testing.T) {
 		}
 	}
 }
+
+func TestAProcessThatCrashedAndLostItsDiskInPlaceCanBeForgotten(t *testing.T) {
+	t.Parallel()
+	w := startForgetting(t, inRegions(t, ordinary, 4, 3), false, 0)
+	end := w.settle()
+	w.Kill(3)
+	w.writeFor(20 * time.Second)
+	w.Start(3, scenario.EmptyDisk)
+	w.writeFor(3 * time.Minute)
+	w.expectWaiting(end, 3)
+	testtool.Must(t, w.forgetNodes(0, 3))
+	later := w.writeFor(time.Minute)
+	w.expectWrittenOff(end, time.Minute, 1, 1)
+	w.expectWrittenOff(later-2*time.Minute, time.Minute, 0, 0)
+}

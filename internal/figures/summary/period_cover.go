@@ -47,9 +47,16 @@ func (p *Period) Covering(ids ident.Ranges) *Period {
 // Covers returns the cover of an epoch.
 func (p *Period) Covers(epoch int64) ident.Ranges { return at(p, p.covers, epoch) }
 
-// CoversAny reports whether any epoch's cover has an id.
-func (p *Period) CoversAny() bool {
-	return slices.ContainsFunc(p.covers, func(ids ident.Ranges) bool { return len(ids) > 0 })
+// UncoveredAfter returns the period with no cover in the epochs after one, or nil if it has none there.
+func (p *Period) UncoveredAfter(epoch int64) *Period {
+	kept := min(max(epoch+1-p.first, 0), int64(len(p.covers)))
+	if !slices.ContainsFunc(p.covers[kept:], func(ids ident.Ranges) bool { return len(ids) > 0 }) {
+		return nil
+	}
+	uncovered := *p
+	uncovered.covers = slices.Clone(p.covers)
+	clear(uncovered.covers[kept:])
+	return &uncovered
 }
 
 // addCovers gives a sum the covers of its parts.

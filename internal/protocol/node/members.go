@@ -33,7 +33,7 @@ func (n *Node) stepRoster() time.Duration {
 	leaves, _ := n.exit.After(c.last)
 	return n.members.Step(roster.Self{
 		Joined: n.trusted(), First: c.first, Last: c.last, ForGood: leaves, Ends: n.exit.Stopping() || c.open > c.last,
-		Clones: n.clones.Count(), Outlived: n.clones.Outlived() || n.book.Outlived(),
+		Uncovered: n.book.Uncovered(), Clones: n.clones.Count(), Outlived: n.clones.Outlived() || n.book.Outlived(),
 	})
 }
 

@@ -26,6 +26,7 @@ func (n *Node) startBook() {
 		HasRoom: func() bool { return n.settlement.HasRoom() }, IsOnDisk: func(key settle.Key) bool { return n.settlement.IsOnDisk(key) },
 		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last },
 	})
+	n.standing.wasApart = n.book.WasApart()
 	if id, ok := n.book.Former(); ok {
 		n.standing.former = id
 	}

@@ -68,7 +68,7 @@ func (n *Node) lookUp(nodes []debtor, done func([]debtor)) {
 	left, now := len(nodes)+1, n.now.Wall
 	end := func() {
 		if left--; left == 0 {
-			done(slices.DeleteFunc(nodes, func(d debtor) bool { return d.since == 0 && (!d.isListed || d.abandoned == 0) }))
+			done(slices.DeleteFunc(nodes, func(d debtor) bool { return d.since == 0 && d.abandoned == 0 }))
 		}
 	}
 	for i, d := range nodes {
@@ -118,9 +118,11 @@ func (n *Node) writeOffAbsent(t *total.Total, region string) {
 		return
 	}
 	n.settlement.writingOff++
-	n.list(t, roster.Query{Region: region, State: roster.Silent, Limit: maxWrittenOff}, func(silent roster.List) {
+	n.list(t, roster.Query{Region: region, Absent: true, Limit: roster.MaxPage}, func(absent roster.List) {
 		n.settlement.writingOff--
-		for _, m := range silent.Nodes {
+		// A successor may answer for a name before the list is made.
+		silent := slices.DeleteFunc(slices.Clone(absent.Nodes), func(m roster.Member) bool { return !m.IsAwaited() || m.Reason == roster.SatOut.Reason() })
+		for _, m := range silent[:min(len(silent), maxWrittenOff)] {
 			n.writeOffMember(m.BeforeOrder(), t.Epoch)
 		}
 	})

@@ -13,6 +13,8 @@ import (
 const (
 	// backlog is the disk that such pages claim. All real ones are odd.
 	backlog = 2
+	// nobody is the disk of a claim that none of the name's own is to answer for.
+	nobody = 4
 	// Rows that peers have taken reach the history within risesIn, once their minute has ended. For so long readers may take it from live answers.
 	risesIn = time.Minute
 	// After mostAway a node takes it that it may have aged out, since peers can have a shorter ForgetAfter than its own.

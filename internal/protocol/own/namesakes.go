@@ -44,6 +44,8 @@ type namesakes struct {
 	isTold  bool
 	// ran is the last epoch in which the roster has seen an earlier process, and ended the last in which it has seen the name end.
 	ran, ended int64
+	// born is the first epoch in which it has seen the name.
+	born int64
 	// hasEarlier is set once the roster has shown one that may not have ended, and explained once rows have shown that one, or it has.
 	hasEarlier, explained bool
 	// isVouched is set once it has heeded Earlier.IsVouched.
@@ -170,6 +172,7 @@ func (b *Book) consultRoster() {
 		started, logEnd = n.unasked, 0
 	}
 	was := b.host.Names.Earlier(started)
+	n.born = was.Born
 	if before := b.check.firstEpoch - 1; was.IsVouched && !n.isVouched {
 		n.isVouched, n.ended = true, max(n.ended, before)
 		b.noteEnded(before, before) // so that later processes know it too

@@ -1,6 +1,7 @@
 package own
 
 import (
+	"cmp"
 	"slices"
 
 	"peerstat/internal/base/ident"
@@ -23,26 +24,31 @@ func (b *Book) recordFates() {
 }
 
 func (b *Book) recordFate(f roster.Fate) {
-	// If its whole region was silent, no running node has covered the ids around it.
+	// It may have been the only node to speak for the ids around it.
 	around := func(epoch int64) ident.Ranges {
-		if epoch < f.Counted {
-			return f.ID.Range()
+		ids, _ := b.host.Names.VacantAround(f.ID, epoch, nil)
+		if f.Kind == roster.Unfinished {
+			return ids
 		}
-		vacant, _ := b.host.Names.VacantAround(f.ID, epoch, nil)
-		return vacant.Union(f.ID.Range())
+		return ids.Union(f.ID.Range())
 	}
 	switch f.Kind {
 	case roster.Lapsed: // The claim outlasts the roster's entry, and only the node or a write-off pays it.
 		b.amend(f.ID, f.Counted, f.Counted+1, func(first, last int64) *body.Body {
 			return body.Claiming(b.namesakes.own.Disk, body.Claim{Kind: body.Held, First: first, Last: last}).Named(b.host.Region, f.Name)
 		})
-	case roster.Vanished: // It may not have caught up since an earlier cut.
-		b.writeOff(f.ID, max(f.Born, f.Counted-b.epochsIn(b.host.ForgetAfter+lagsBy)), f.Born, f.Last, around)
+	case roster.Vanished:
+		b.writeOff(f.ID, b.undeliveredFrom(f.Born, f.Counted), f.Born, f.Last, around)
 	case roster.StayedAway:
 		b.writeOff(f.ID, f.Counted, f.Counted, f.Last, around)
-	case roster.Succeeded:
+	case roster.Succeeded, roster.Unfinished:
 		b.amend(f.ID, f.Counted+1, f.Last, func(first, last int64) *body.Body { return body.Cover(first, last, around) })
 	}
+}
+
+// undeliveredFrom returns the first epoch that a node may still owe, given the last that it is known to have run in. It may not have caught up since an earlier cut.
+func (b *Book) undeliveredFrom(born, ran int64) int64 {
+	return min(max(born, ran-b.epochsIn(b.host.ForgetAfter+lagsBy)), ran+1)
 }
 
 // WriteOff has windows do without what a node has not delivered of the epochs from first to last, or of those just before,
@@ -80,20 +86,24 @@ func (b *Book) giveUp(disk uint32, last, until int64) {
 	if n.givenUp = append(n.givenUp[max(len(n.givenUp)+1-maxNamesakes, 0):], namesake{disk: disk, last: last}); disk == 0 {
 		n.explained = true
 	}
+	first, until := b.undeliveredFrom(cmp.Or(n.born, last), last), max(until, began-1)
 	for i, o := range n.others { // The name's id no longer stands for these.
-		n.others[i].first = min(o.first, max(o.last, last)+1)
+		n.others[i].first = min(o.first, max(o.last+1, first))
 	}
-	until = max(until, began-1)
-	b.attendance.uncovered = earliest(b.attendance.uncovered, last+1) // It may have been the only node to cover the ids around it.
-	b.amend(b.host.ID, last+1, until, func(from, to int64) *body.Body {
-		cover := body.Cover(from, to, func(epoch int64) (ids ident.Ranges) {
-			if epoch < began {
-				return b.host.ID.Range()
-			}
-			return nil
+	b.attendance.uncovered = earliest(b.attendance.uncovered, first) // It may have been the only node to speak for the ids around it.
+	give := func(first, last int64, by body.Tenure, disk uint32) {
+		b.amend(b.host.ID, first, last, func(from, to int64) *body.Body {
+			cover := body.Cover(from, to, func(epoch int64) (ids ident.Ranges) {
+				if epoch < began {
+					return b.host.ID.Range()
+				}
+				return nil
+			})
+			return body.Signed(cover, by, append(b.claimsOn(from, to), body.Claim{Disk: disk, Kind: body.GivenUp, First: first, Last: until})...)
 		})
-		return body.Signed(cover, body.Tenure{Disk: n.own.Disk}, append(b.claimsOn(from, to), body.Claim{Disk: disk, Kind: body.GivenUp, First: last + 1, Last: until})...)
-	})
+	}
+	give(last+1, until, body.Tenure{Disk: n.own.Disk}, disk)
+	give(first, last, body.Tenure{Disk: nobody}, 0) // Any of the name's disks may have delivered these.
 }
 
 // RegionWriteOff has windows do without a whole region.

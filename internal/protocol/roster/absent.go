@@ -34,7 +34,7 @@ type stop struct {
 }
 
 func (s stop) join(o stop) stop {
-	return stop{s.ephemeral || o.ephemeral, min(cmp.Or(s.released, o.released), cmp.Or(o.released, s.released))}
+	return stop{s.ephemeral || o.ephemeral, earliest(s.released, o.released)}
 }
 
 func (e *entry) isAwaitedStop() bool { return e.hasStopped() && e.stop.released == 0 }
@@ -186,13 +186,21 @@ const (
 	StayedAway
 	// Succeeded is an ephemeral node that stopped as the last of its region, which now has another.
 	Succeeded
+	// Unfinished is a process that ended before it could cover the vacant ids around it, in the epochs after Counted.
+	Unfinished
 )
 
-// Fates returns those of this node's absent neighbours. Each stays for about an hour, so that it outlasts any node that is told.
+// Fates returns those of this node's absent neighbours and of its predecessor. Each stays for about an hour, so that it outlasts any node that is told.
 func (r *Roster) Fates() (fates []Fate) {
 	h := r.home
+	if own, _ := h.get(r.ownKey()); own.uncovered > 0 && own.uncovered < r.started() {
+		fates = append(fates, h.unfinished(&own, r.self, r.host.Epochs.At(r.started())))
+	}
 	for e := range r.absentNeighbours() {
 		f := Fate{ID: ident.ID{Region: r.self.Region, Node: uint64(e.key)}, Name: cmp.Or(e.label, new(Label)).Name, Born: h.firstEpoch(e), Counted: h.epochOf(e.stamp)}
+		if e.uncovered > 0 {
+			fates = append(fates, h.unfinished(e, f.ID, f.Counted))
+		}
 		switch f.Last = h.epochOf(e.stop.released); {
 		case e.state == gone:
 			if f.Last = h.epochOf(e.until); !h.lapses(e) {
@@ -213,6 +221,10 @@ func (r *Roster) Fates() (fates []Fate) {
 	return fates
 }
 
+func (b *block) unfinished(e *entry, id ident.ID, last int64) Fate {
+	return Fate{ID: id, Kind: Unfinished, Counted: b.epochOf(e.uncovered), Last: last}
+}
+
 // ForgetStop is ForgetNode for a stopped node that lists no longer have, if this node still holds its entry.
 func (r *Roster) ForgetStop(id ident.ID, epoch int64) {
 	if h := r.copyOf(r.blockOf(id)); h != nil {
@@ -223,7 +235,9 @@ func (r *Roster) ForgetStop(id ident.ID, epoch int64) {
 }
 
 // IsAwaited reports whether windows wait for a node that an answer lacks.
-func (m Member) IsAwaited() bool { return m.entry.state == up || m.entry.isAwaitedStop() }
+func (m Member) IsAwaited() bool {
+	return m.State != Left && (!m.entry.hasStopped() || m.entry.isAwaitedStop())
+}
 
 // BeforeOrder returns a silent node as it was before an order to forget it. The order may overtake the question that lists the node.
 func (m Member) BeforeOrder() Member {

@@ -269,8 +269,8 @@ func (e *entry) undate(after, oldest time.Duration) (changed bool) {
 	if e.label != nil && max(e.label.Started, e.label.Said) > after {
 		e.label, changed = &Label{e.label.Name, e.label.Release, time.Millisecond, time.Millisecond, e.label.Ephemeral}, true
 	}
-	if max(e.rest.from, e.rest.to) > after {
-		e.rest = rest{}
+	if max(e.rest.from, e.rest.to, e.uncovered) > after {
+		e.rest, e.uncovered = rest{}, 0
 	}
 	for _, t := range []*time.Duration{&e.stamp, &e.until, &e.since, &e.counted, &e.missedFrom, &e.stop.released} {
 		if *t > after {

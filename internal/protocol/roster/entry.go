@@ -84,6 +84,8 @@ type entry struct {
 	rest           rest
 	// stop is set only if the node has stopped or departed.
 	stop stop
+	// uncovered is the opening of the first epoch in which a process that has ended had not covered the vacant ids around it, or zero.
+	uncovered time.Duration
 	// due is the last epoch whose totals are to carry the entry as news. It is not shared.
 	due int64
 }
@@ -108,8 +110,17 @@ func (e entry) join(other entry) entry {
 		e.since, e.basis = other.since, other.basis
 	}
 	e.counted = max(e.counted, other.counted)
+	e.uncovered = earliest(e.uncoveredIfRecent(e.uncovered), e.uncoveredIfRecent(other.uncovered))
 	return e
 }
+
+// uncoveredIfRecent drops a time that lies too far before the stamp for any copy to know who ran then.
+func (e *entry) uncoveredIfRecent(t time.Duration) time.Duration {
+	return t * time.Duration(oneIf(t+time.Hour > e.stamp))
+}
+
+// earliest returns the lower of two times, of which zero stands for none.
+func earliest(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 func (e *entry) isTombstone() bool { return e.state > stopped }
 
@@ -168,12 +179,14 @@ const (
 	hasStopBit = 1 << (iota + 4)
 	ephemeralStopBit
 	ephemeralLabelBit
+	uncoveredBit
 )
 
 // append appends the entry after its length. The label may be left out.
 func (e *entry) append(b []byte, labelled bool) []byte {
 	item := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(e.key))
 	flags := oneIf(e.hasStopped())*(hasStopBit|ephemeralStopBit*oneIf(e.stop.ephemeral)) | ephemeralLabelBit*oneIf(e.label != nil && e.label.Ephemeral)
+	flags |= uncoveredBit * oneIf(e.uncovered > 0)
 	item = wire.AppendInt(appendTime(append(item, byte(e.state)|byte(flags)), e.stamp, 0), int(e.missed)<<2|int(e.basis))
 	item = appendTime(appendTime(item, e.since, e.stamp), e.counted, e.stamp)
 	if e.isTombstone() {
@@ -181,6 +194,9 @@ func (e *entry) append(b []byte, labelled bool) []byte {
 	}
 	if e.hasStopped() {
 		item = appendTime(item, e.stop.released, 0)
+	}
+	if e.uncovered > 0 {
+		item = appendTime(item, e.uncovered, e.stamp)
 	}
 	if labelled && e.label != nil {
 		item = appendTime(wire.AppendBytes(wire.AppendBytes(item, e.label.Name), e.label.Release), e.label.Started, e.stamp)
@@ -215,6 +231,9 @@ func readEntries(list *wire.Reader) (entries []entry) {
 			e.stop = stop{ephemeral: flags&ephemeralStopBit != 0, released: readTime(r, 0)}
 		} else if e.hasStopped() {
 			e.stop = stop{ephemeral: true, released: e.stamp}
+		}
+		if flags&uncoveredBit != 0 {
+			e.uncovered = readTime(r, e.stamp)
 		}
 		if name := string(r.Bytes(ident.MaxName)); name != "" {
 			e.label = &Label{Name: name, Ephemeral: flags&ephemeralLabelBit != 0, Release: string(r.Bytes(MaxRelease)), Started: readTime(r, e.stamp)}

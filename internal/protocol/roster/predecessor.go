@@ -15,9 +15,9 @@ const RollsTake = time.Second
 // It is sure once the roster has the names from before this process. Once this process has been counted, it knows only the first such epoch.
 func (r *Roster) Predecessor() (counted int64, sure bool) {
 	own, found := r.home.get(r.ownKey())
-	started := r.host.Epochs.At(r.host.Label.Started)
+	started := r.host.Epochs.At(r.started())
 	isOlder := func(e entry) bool { return e.since < r.closeOf(started-1) }
-	isJustAfterClose := r.host.Label.Started < r.closeOf(started-1)+min(RollsTake, r.host.Epochs.Length/2)
+	isJustAfterClose := r.started() < r.closeOf(started-1)+min(RollsTake, r.host.Epochs.Length/2)
 	hasRun := own.rest.join(r.home.restOf(&own)).from > 0 || own.counted > 0 && own.counted <= r.closeOf(started)
 	if found && isOlder(own) && (hasRun || !isJustAfterClose || !r.beganBySittingOut(own, started-1)) {
 		if counted = r.home.epochOf(own.since + 1); own.counted <= r.closeOf(started) {

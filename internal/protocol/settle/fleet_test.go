@@ -71,7 +71,7 @@ func (writes) Split(body []byte) (bodies [Slices][]byte, _ error) {
 	return bodies, nil
 }
 
-func (writes) Reopen([]byte) []byte { return nil }
+func (writes) Reopen([]byte, int64) []byte { return nil }
 
 type event struct {
 	at     time.Duration

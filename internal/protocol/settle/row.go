@@ -226,6 +226,6 @@ type Figures interface {
 	Best(rows []Row, metrics []string, labels ...string) ([]byte, error)
 	// Split cuts a body by metric. A slice with no metric is nil, but slice 0 never is.
 	Split(body []byte) ([Slices][]byte, error)
-	// Reopen returns a body that no longer says of any node that it has delivered, or nil if it does not say so.
-	Reopen(body []byte) []byte
+	// Reopen returns a body that no longer says of any node that it has delivered the epochs after one, or nil if it does not say so.
+	Reopen(body []byte, after int64) []byte
 }

@@ -101,8 +101,7 @@ type Service struct {
 	// summing is set while sums are being made. That began at summingSince.
 	summing      bool
 	summingSince time.Duration
-	// reopening is set while rows of the next minute are being changed.
-	reopening bool
+	relived      relived
 	// hoursDue is set if a minute has been Put that peers take only as its hour.
 	hoursDue bool
 	// The loop last ran at ranAt, and is next due at beatAt.
@@ -202,7 +201,7 @@ func (s *Service) run() {
 	s.listAgain()
 	s.expireReads()
 	s.expire()
-	s.reopenNextMinute()
+	s.reopenEarlyRows()
 	for _, sh := range s.shelves {
 		s.countBeat(sh)
 		s.elect(sh)

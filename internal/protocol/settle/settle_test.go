@@ -481,7 +481,7 @@ func (opaque) Add([]Row) ([]byte, error)                       { return nil, wir
 func (opaque) Join([]Row) ([]byte, error)                      { return nil, wire.ErrMalformed }
 func (opaque) Over([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
 func (opaque) Best([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
-func (opaque) Reopen([]byte) []byte                            { return nil }
+func (opaque) Reopen([]byte, int64) []byte                     { return nil }
 func (opaque) Split([]byte) (none [Slices][]byte, _ error) {
 	return none, wire.ErrMalformed
 }

@@ -145,13 +145,15 @@ func (b *Body) leaveRegion(region uint32) {
 }
 
 // Reopen implements settle.Figures.
-func (f Figures) Reopen(encoded []byte) []byte {
+func (f Figures) Reopen(encoded []byte, after int64) []byte {
 	defer f.Turns.Take(len(encoded))()
 	b, err := Decode(encoded)
-	if err != nil || b.period == nil || !b.period.CoversAny() {
+	if err != nil || b.period == nil {
 		return nil
 	}
-	b.period = b.period.Covering(nil)
+	if b.period = b.period.UncoveredAfter(after); b.period == nil {
+		return nil
+	}
 	return b.Bytes()
 }
 
