@@ -113,7 +113,8 @@ func isRequestColumn(text, after string, hasUser bool) bool {
 	case hasUser && isRequest(text):
 		return true
 	case !hasSpace && strings.ContainsAny(text, "./") && !strings.Contains(text, `\`):
-		return false
+		// It is a host or a path, unless the server has refused it before any header, as it does a scanner's SSH-2.0-Go.
+		return hasUser && status == "400" && (more == "" || strings.HasPrefix(more, `"-" "-"`))
 	case status == "400" || status == "408":
 		return true
 	default:
