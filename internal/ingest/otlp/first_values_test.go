@@ -180,3 +180,26 @@ func TestANewSeriesCountsHoweverItsReportIsSplit(t *testing.T) {
 		}
 	}
 }
+
+func TestARelabelledTotalCountsOnceWhenAnotherTakesItsAttributes(t *testing.T) {
+	r := newLoggedRig()
+	for i := range 10 {
+		route := func(name string, value int) string {
+			return point(10, 18+10*i, fmt.Sprintf(`"attributes": [{"key": "route", "value": {"stringValue": %q}}], "asInt": %d`, name, value))
+		}
+		points := []string{route("a", 100*(i+1))}
+		if i >= 4 {
+			points = []string{route("b", 100*(i+1))}
+		}
+		if i >= 5 {
+			points = append(points, route("a", i-4))
+		}
+		r.report("a", metric("n", "sum", 2, points...))
+	}
+	for range 3 {
+		r.close()
+	}
+	if r.log.n < 900 || r.log.n > 1005 {
+		t.Errorf("it counts %d of 1,005, of which one report's growth cannot be known", r.log.n)
+	}
+}

@@ -14,12 +14,18 @@ import (
 
 // absentees are a metric's series that were due in a report and have not come, and whose totals are above zero.
 type absentees struct {
-	series []*series
+	series []absentee
 	// least is the lowest of their totals, and at the report's date.
 	least float64
 	at    time.Duration
 	// held are the first values of the new series that may be one of them.
 	held []firstValue
+}
+
+// absentee is a series, and the total that it had when it was missed.
+type absentee struct {
+	*series
+	stood float64
 }
 
 type firstValue struct {
@@ -65,7 +71,7 @@ func (e *export) findAbsentees(from *sender, at time.Duration) map[summary.Key]*
 			found[s.key] = &absentees{least: last.Value, at: at}
 		}
 		a := found[s.key]
-		a.series, a.least = append(a.series, s), min(a.least, last.Value)
+		a.series, a.least = append(a.series, absentee{s, last.Value}), min(a.least, last.Value)
 	}
 	return found
 }
@@ -78,17 +84,21 @@ func (a *absentees) holdFirstValue(s *series, step growth.Step, at time.Duration
 	a.held = append(a.held, firstValue{s, piece{Total: step.Total, from: step.From, to: at}})
 }
 
-// runBesideHeld reports whether one report has had all the absentees and all the new series. A total that goes back and forth between attributes is never in one twice.
-func (a *absentees) runBesideHeld() bool {
+// runBesideHeld reports whether one report has had all the new series, and all the absentees with totals that have not fallen.
+// A total that goes back and forth between attributes is never in a report twice. One that has fallen is another, under attributes that were left free.
+func (a *absentees) runBesideHeld(table *growth.Table) bool {
 	at := a.held[0].of.at
-	return !slices.ContainsFunc(a.series, func(s *series) bool { return !isAbout(s.at, at) }) &&
-		!slices.ContainsFunc(a.held, func(first firstValue) bool { return !isAbout(first.of.at, at) })
+	hasEnded := func(s absentee) bool {
+		last, _ := table.Last(s.total)
+		return !isAbout(s.at, at) || last.Value < s.stood
+	}
+	return !slices.ContainsFunc(a.series, hasEnded) && !slices.ContainsFunc(a.held, func(first firstValue) bool { return !isAbout(first.of.at, at) })
 }
 
 // releaseFirstValues counts, as late growth, the held values that have proved to be new series'. It gives up those that have waited for some reports.
 func (e *export) releaseFirstValues(from *sender) {
 	from.absent = slices.DeleteFunc(from.absent, func(a *absentees) bool {
-		if !a.runBesideHeld() {
+		if !a.runBesideHeld(e.table) {
 			return from.until-a.at > silentReports*from.interval
 		}
 		for _, first := range a.held {
