@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -13,7 +12,7 @@ import (
 func TestMinutesAreFinalAfterAStopAndThenABlackout(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A minute can stay owed though nothing more is due", `a later minute owes`, untilOneFails(6, func(t *testing.T, wait uint64) {
+	for wait := range 6 {
 		w, rest := startForgetting(t, inRegions(t, ordinary, 5), false, 30*time.Second), span(0, 4)
 		w.settle()
 		w.writeFor(time.Duration(wait) * w.s.Epoch)
@@ -24,9 +23,9 @@ func TestMinutesAreFinalAfterAStopAndThenABlackout(t *testing.T) {
 		w.startAll(rest, scenario.SameDisk)
 		switch r, lacks := w.read(w.writeFor(6*time.Minute)-2*time.Minute, time.Minute); {
 		case lacks > 0:
-			known.Errorf(t, "a later minute lacks %d writes", lacks)
+			t.Errorf("a later minute lacks %d writes", lacks)
 		case !r.Final:
 			t.Errorf("a later minute owes %d", r.Window.Owed)
 		}
-	}))
+	}
 }

@@ -87,25 +87,26 @@ func TestASiteThatRestartsJustBeforeAHealCallsNoStaleMinuteFinal(t *testing.T) {
 
 func TestNoRowStaysUntakenAfterAnOutageOfTwelveDays(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "After an outage of over a week, stops report losses that did not happen", `rows are untaken`, func(t *testing.T) {
-		w := startWriters(t, 0)
-		w.until(w.midway(5))
-		w.writeFor(2 * time.Minute)
-		for _, m := range w.all {
-			w.Stop(m)
+	w := startWriters(t, 0)
+	w.until(w.midway(5))
+	w.writeFor(2 * time.Minute)
+	for _, m := range w.all {
+		w.Stop(m)
+	}
+	w.writeFor(30 * time.Second)
+	for _, m := range w.all {
+		w.StepClock(m, 12*24*time.Hour)
+		w.Start(m, scenario.SameDisk)
+	}
+	w.writeFor(3 * time.Minute)
+	w.With(0, func(n *node.Node, _ clock.Time) {
+		if untaken := n.Rows().Untaken; untaken > 2 {
+			t.Errorf("%d rows are untaken", untaken)
 		}
-		w.writeFor(30 * time.Second)
-		for _, m := range w.all {
-			w.StepClock(m, 12*24*time.Hour)
-			w.Start(m, scenario.SameDisk)
-		}
-		w.writeFor(3 * time.Minute)
-		w.With(0, func(n *node.Node, _ clock.Time) {
-			if untaken := n.Rows().Untaken; untaken > 2 {
-				t.Errorf("%d rows are untaken", untaken)
-			}
-		})
 	})
+	if left := w.ending(0, w.Leave); left.Readings > 0 {
+		t.Errorf("a leave reports %d rows as lost", left.Readings)
+	}
 }
 
 func TestFinalMinutesStayFinalWhenAPausedNodeReturns(t *testing.T) {

@@ -24,6 +24,7 @@ func (n *Node) startBook() {
 		ForgetAfter: n.members.SilentFor(), Epochs: n.epochs, Now: &n.now, Offload: n.offload,
 		Turns: &n.settlement.turns, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping, LacksNodes: n.lacksNodes,
 		HasRoom: func() bool { return n.settlement.HasRoom() }, IsOnDisk: func(key settle.Key) bool { return n.settlement.IsOnDisk(key) },
+		Read: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) }, IsTooOld: func(key settle.Key) bool { return n.settlement.IsTooOld(key) },
 		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last },
 	})
 	n.standing.wasApart = n.book.WasApart()

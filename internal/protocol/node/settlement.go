@@ -195,7 +195,15 @@ func (p passing) Progress() settle.Progress {
 	return p.Service.Progress()
 }
 
-func (p passing) Untaken() int { return len(p.node.settlement.untaken) + p.node.book.Withheld() }
+func (p passing) Untaken() int {
+	rows := p.node.book.Withheld()
+	for key := range p.node.settlement.untaken {
+		if !p.IsTooOld(key) {
+			rows++
+		}
+	}
+	return rows
+}
 
 // taken is settle.Host's Taken.
 func (n *Node) taken(key settle.Key, weight uint64) {

@@ -56,9 +56,10 @@ type Host struct {
 	Names      Names
 	// Put hands a row to settlement.
 	Put func(settle.Row)
-	// HasRoom and IsOnDisk are those of settle.Service.
-	HasRoom  func() bool
-	IsOnDisk func(settle.Key) bool
+	// Read, HasRoom, IsOnDisk and IsTooOld are those of settle.Service.
+	Read               func(settle.Query, func([]settle.Row, error))
+	HasRoom            func() bool
+	IsOnDisk, IsTooOld func(settle.Key) bool
 }
 
 // Book has the rows that can still grow, and knows which others are in the log.

@@ -58,7 +58,7 @@ func (b *Book) holdOpen(p *Page) {
 // hasUntaken reports whether no peer has some row that ends by an epoch.
 func (b *Book) hasUntaken(epoch int64) bool {
 	for key := range b.untaken {
-		if key.End() <= settle.MinuteOf(b.host.Epochs, epoch).Start {
+		if key.End() <= settle.MinuteOf(b.host.Epochs, epoch).Start && !b.host.IsTooOld(key) {
 			return true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/roster"
+	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
 
@@ -37,6 +38,7 @@ func (b *Book) recordFate(f roster.Fate) {
 		b.amend(f.ID, f.Counted, f.Counted+1, func(first, last int64) *body.Body {
 			return body.Claiming(b.namesakes.own.Disk, body.Claim{Kind: body.Held, First: first, Last: last}).Named(b.host.Region, f.Name)
 		})
+		b.seekStop(f)
 	case roster.Vanished:
 		b.writeOff(f.ID, b.undeliveredFrom(f.Born, f.Counted), f.Born, f.Last, around)
 	case roster.StayedAway:
@@ -44,6 +46,25 @@ func (b *Book) recordFate(f roster.Fate) {
 	case roster.Succeeded, roster.Unfinished:
 		b.amend(f.ID, f.Counted+1, f.Last, func(first, last int64) *body.Body { return body.Cover(first, last, around) })
 	}
+}
+
+// seekStop takes a lapsed node for one that has stayed away, if its rows end in a stop. The roster may have missed that, or lost it in a crash.
+func (b *Book) seekStop(f roster.Fate) {
+	q := b.rowsSince(b.host.Epochs.Open(f.Counted) - lagsBy)
+	q.Shelf = settle.Source{ID: f.ID}.Shelf()
+	b.host.Read(q, func(rows []settle.Row, _ error) { // Without its rows it stays awaited.
+		var bodies []*body.Body
+		for _, r := range rows {
+			if figures, err := body.Decode(r.Body); err == nil && r.ID.Range().Has(f.ID) {
+				bodies = append(bodies, figures)
+			}
+		}
+		last := slices.MaxFunc(append(tenuresOf(bodies), body.Tenure{}), body.Tenure.Compare)
+		if last.Ended && last.Disk != 0 && last.Last >= f.Counted && Abandoned(bodies) == 0 && !b.host.Stopping() {
+			f.Kind, f.Counted = roster.StayedAway, last.Last
+			b.recordFate(f)
+		}
+	})
 }
 
 // undeliveredFrom returns the first epoch that a node may still owe, given the last that it is known to have run in. It may not have caught up since an earlier cut.

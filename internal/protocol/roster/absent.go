@@ -205,6 +205,8 @@ func (r *Roster) Fates() (fates []Fate) {
 		case e.state == gone:
 			if f.Last = h.epochOf(e.until); !h.lapses(e) {
 				f.Kind = Vanished
+			} else if f.Last += lapseEpochs; f.Last > r.closed {
+				continue
 			}
 			if seen := max(e.counted, e.since+time.Millisecond); seen > time.Second { // Ageing moves the stamp, and undate the rest.
 				f.Counted = min(f.Counted, h.epochOf(seen))

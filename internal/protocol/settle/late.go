@@ -18,6 +18,9 @@ func (s *Service) mayBeRefused(k Key) bool {
 	return k.expiredAt(max(s.expiry.newest, s.Now.Wall+clocksDiffer)) || k.isAheadOf(s.Now.Wall-clocksDiffer)
 }
 
+// IsTooOld reports whether no peer takes a process's row any longer, by the time of the latest majority. A stop cannot lose such a row.
+func (s *Service) IsTooOld(k Key) bool { return k.hour().expiredAt(s.Newest()) }
+
 func (s *Service) goesByTheHour(k Key) bool {
 	return k.Level == Process && k.Span == Minute && s.mayBeRefused(k)
 }

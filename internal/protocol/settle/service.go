@@ -249,7 +249,7 @@ func (s *Service) Status() Status {
 	for _, sh := range s.shelves {
 		status.Rows, status.Memory = status.Rows+len(sh.rows), status.Memory+sh.memory()
 		for i := range sh.rows {
-			if e := &sh.rows[i]; s.isOwn(e) && !e.taken {
+			if e := &sh.rows[i]; s.isOwn(e) && !e.taken && !s.IsTooOld(e.Key) {
 				status.Untaken++
 			}
 		}
