@@ -44,6 +44,7 @@ These decisions shape the rest.
 | [settled-windows](settled-windows.md) | How does a window know what it lacks, and when is it final? |
 | [final-from-evidence](final-from-evidence.md) | Why do only the processes' rows make a minute final? |
 | [a-name-with-two-processes](a-name-with-two-processes.md) | Who is owed when a name is reused, and its first process may only be cut off? |
+| [whom-a-window-waits-for](whom-a-window-waits-for.md) | When does the wait for a silent node end, and how does a window name it? |
 | [owed-by-name](owed-by-name.md) | How does a window know that no node is missing, with no list of them? |
 | [one-way-to-stop](one-way-to-stop.md) | Which of a stop's hand-overs does the log make needless, and what should a stop wait for? |
 | [last-copies](last-copies.md) | When may a node give up its copy of a row? |
