@@ -48,14 +48,14 @@ It did not delete more than it added. Without tests, the rule took out 544 lines
 
 ## Still open
 
-- Four of the 11 schedules pass since: three stops that were lost in a crash of all nodes, and a failed read. The others, all of `settling-ageing`:
+- Four of the 11 schedules pass since: two stops that were lost in a crash of all nodes, a crash on a full disk, and a failed read. The others, all of `settling-ageing`:
 
   | Seed | What happens |
   | --- | --- |
   | 916372234, 781621972 | A site of one node dies ten seconds after a minute's end. That minute is owed 1, and names nobody. |
   | 627444476, 781622093 | A node stops without its disk, and nodes that hold its rows lose theirs within seconds. The minute stays owed. |
   | 497052634 | A lasting node leaves while it hears nobody, and stays awaited. |
-  | 987459472 | A node that is back on its disk after a mass crash stays owed. Not traced. |
-  | 578677795 | At 60% loss the engine takes minutes of CPU, and the run ends in an error. Not traced. |
+  | 497052696 | All nodes crash 50 s after one has left, and forget that. It counts as written off. |
+  | 578677795 | At 60% loss the engine takes over three minutes of CPU, which ends the run. Not traced. |
 
 - Each write-off has the tree add up about 40 minutes again. That was not measured in a large fleet, where some node always vanishes.

@@ -274,3 +274,16 @@ func TestAProcessThatCrashedAndLostItsDiskInPlaceCanBeForgotten(t *testing.T) {
 	w.expectWrittenOff(end, time.Minute, 1, 1)
 	w.expectWrittenOff(later-2*time.Minute, time.Minute, 0, 0)
 }
+
+func TestALaterSuccessorDoesNotWriteAProcessOffAgain(t *testing.T) {
+	t.Parallel()
+	w := startEphemeral(t, inRegions(t, ordinary, 4, 3), time.Minute)
+	end := w.settle()
+	w.restart(3, scenario.EmptyDisk)
+	w.writeFor(2 * time.Minute)
+	w.restart(3, scenario.EmptyDisk)
+	w.writeFor(4 * time.Minute)
+	w.expectWrittenOff(end, time.Minute, 1, 1)
+	w.expectWrittenOff(end+time.Minute, time.Minute, 0, 0)
+	w.expectWrittenOff(end+2*time.Minute, time.Minute, 1, 1)
+}

@@ -41,6 +41,13 @@ func unwaived(rows []*body.Body) (claims []claimed) {
 	return slices.DeleteFunc(claims, func(c claimed) bool { return c.Last <= waived[c.Disk] })
 }
 
+// isGivenUp reports whether some rows write a process off from its last epoch on.
+func isGivenUp(rows []*body.Body, t body.Tenure) bool {
+	return slices.ContainsFunc(rows, func(b *body.Body) bool {
+		return slices.ContainsFunc(b.Claims(), func(c body.Claim) bool { return c.Kind == body.GivenUp && c.Disk == t.Disk && c.Last > t.Last })
+	})
+}
+
 // seeksAnother reports whether a process has claimed one whose disk it did not know, and no tenure can be that one's.
 // Its last row may be some epochs older than the claim.
 func seeksAnother(claims []claimed, tenures []body.Tenure, lag int64) bool {

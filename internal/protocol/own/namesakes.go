@@ -278,11 +278,13 @@ func (b *Book) review(rows []settle.Row) {
 		later := tenures[i+1:]
 		switch {
 		case t.Disk == 0 || t.Disk == n.own.Disk || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Disk == t.Disk }):
+		case isGivenUp(bodies, t):
+			b.waive(t.Disk, t.Last)
 		case t.Ended || n.lived.had(t.Disk, t.Last) || t.Seat != 0 && (t.Seat == n.own.Seat || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Seat == t.Seat })):
 			b.waive(t.Disk, t.Last)
 			switch {
 			case t.Ended || t.Last <= ended:
-			case t.Ephemeral && !n.lived.had(t.Disk, t.Last) && !n.hasGivenUp(t.Disk, t.Last): // Its disk has gone with it.
+			case t.Ephemeral && !n.hasGivenUp(t.Disk, t.Last): // What it had not delivered has gone with it.
 				b.giveUp(t.Disk, t.Last, t.Last)
 			case !t.Ephemeral && len(later) == 0:
 				b.disownEpochsAfter(t)

@@ -100,14 +100,14 @@ func (b *Book) giveUpNamesakes(epoch int64) {
 	}
 }
 
-// giveUp writes off a disk of the node's name from after its last epoch until another, or until this process began.
+// giveUp writes off a disk of the node's name from after its last epoch until another, and at least up to the one in which this process began.
 func (b *Book) giveUp(disk uint32, last, until int64) {
 	n, began := &b.namesakes, b.check.firstEpoch
 	n.others = slices.DeleteFunc(n.others, func(o namesake) bool { return o.disk == disk })
 	if n.givenUp = append(n.givenUp[max(len(n.givenUp)+1-maxNamesakes, 0):], namesake{disk: disk, last: last}); disk == 0 {
 		n.explained = true
 	}
-	first, until := b.undeliveredFrom(cmp.Or(n.born, last), last), max(until, began-1)
+	first, until := b.undeliveredFrom(cmp.Or(n.born, last), last), max(until, began)
 	for i, o := range n.others { // The name's id no longer stands for these.
 		n.others[i].first = min(o.first, max(o.last+1, first))
 	}
