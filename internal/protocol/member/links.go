@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +25,9 @@ const (
 	greetDelay = time.Second
 	// Introduce greets up to introduceBurst contacts every introduceGap, and each again after its timeout.
 	introduceBurst, introduceGap = 16, 100 * time.Millisecond
+	// Of the contacts that are less than likely to be lacking, it begins only maxGuesses in an epoch. A few crashes
+	// in every region would otherwise have the whole fleet greet all its contacts at once.
+	likely, maxGuesses = 0.5, 4
 )
 
 // latest is the peers most lately added, oldest first.
@@ -119,22 +123,30 @@ func (g *Gossip) stepGreetings() time.Duration {
 	return g.greetAt
 }
 
-// Introduce greets the contacts that do not know that this node holds them, in the regions that may lack nodes.
+// Introduce greets the contacts that do not know that this node holds them, by the odds that an answer lacks them.
 // One that is cut off from all else can then find the link. It returns those greeted, and when to call again.
-func (g *Gossip) Introduce(lacksNodes func(region uint32) bool) (greeted []link.Peer, next time.Duration) {
+func (g *Gossip) Introduce(odds func(ident.ID) float64) (greeted []link.Peer, next time.Duration) {
 	if g.now.Mono < g.introduceAt {
 		return nil, g.introduceAt
 	}
-	next = clock.Never
-	g.introduceAt = g.now.Mono + introduceGap
-	for _, c := range slices.Concat(g.home, g.far) {
-		if c.Down || c.greeted || g.spares(c.ID.Region) || !lacksNodes(c.ID.Region) {
+	if g.introduceAt, next = g.now.Mono+introduceGap, clock.Never; g.now.Mono >= g.guessesAt {
+		g.guesses, g.guessesAt = maxGuesses, g.now.Mono+g.link.Epoch()*9/10
+	}
+	untold := slices.DeleteFunc(slices.Concat(g.home, g.far), func(c Contact) bool {
+		return c.Down || c.greeted || g.spares(c.ID.Region) || odds(c.ID) == 0
+	})
+	slices.SortStableFunc(untold, func(a, b Contact) int { return cmp.Compare(odds(b.ID), odds(a.ID)) })
+	for _, c := range untold {
+		isGuess := c.greetings == 0 && odds(c.ID) < likely
+		if isGuess && g.guesses == 0 {
 			continue
 		}
 		next = g.introduceAt
 		isDue := c.greetings == 0 || g.now.Mono >= c.greetedAt+g.link.Timeout(c.Peer)
 		if held := g.contact(c.ID); isDue && held != nil && len(greeted) < introduceBurst && g.greet(held) {
-			greeted = append(greeted, c.Peer)
+			if greeted = append(greeted, c.Peer); isGuess {
+				g.guesses--
+			}
 		}
 	}
 	return greeted, next

@@ -1,15 +1,24 @@
 package roster
 
-import "peerstat/internal/figures/total"
+import (
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/total"
+)
 
-// Lacks returns a test of whether a total may lack a running node of a region.
-func (r *Roster) Lacks(t *total.Total) func(region uint32) bool {
-	return func(region uint32) bool {
-		v, f := r.view(t), r.of(region)
-		if !v.shows(f.Name) {
-			return total.RowIn(v.rows, total.Rest).Present() < total.RowIn(v.rows, total.Rest).Expected
-		}
-		row := total.RowIn(v.rows, f.Name)
-		return row.Present() < max(row.Expected-row.Clones, f.Expected, 1)-total.CountIn(v.census, f.Name).Stopped
+// OddsOfLack returns how likely a total is to lack a running node that is in none of the rolls that this one has of it.
+func (r *Roster) OddsOfLack(t *total.Total, id ident.ID) float64 {
+	v, f := r.view(t), r.of(id.Region)
+	row := total.RowIn(v.rows, f.Name)
+	running := max(row.Expected-row.Clones, f.Expected, 1) - total.CountIn(v.census, f.Name).Stopped
+	if !v.shows(f.Name) {
+		row = total.RowIn(v.rows, total.Rest)
+		running = row.Expected
 	}
+	switch {
+	case row.Present() >= running:
+		return 0
+	case r.home.prefix.Has(id) && r.home.rolled >= t.Epoch:
+		return 1
+	}
+	return 1 - float64(row.Present())/float64(running)
 }
