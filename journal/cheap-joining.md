@@ -38,9 +38,11 @@ Promise 3 counts a link if either end holds the other. The end that is cut off s
 | --- | --- |
 | Fewer contacts abroad | Not built. Roots, keepers and relays all rely on two in each region. |
 | Greet slowly, over minutes | Not built. It costs as much in the end, and the promise would not hold meanwhile. |
-| **The holder greets when it has cause** | Built. From 2 s after a close, it greets and searches its untold contacts in the regions that the total lacks nodes of. |
+| The holder greets its untold contacts in every region that an overdue total lacks nodes of | Built first. It only moved the cost to the first faults: the real day's early epochs took 51 to 160 datagrams. Behind a shared queue, nodes with small totals all greeted at once. |
+| The maker names the missing nodes beside the total | Not built. It would be exact, but a new root lacks the last epoch's rolls. |
+| **The holder greets those most likely to be missing** | Kept. From 2 s after a close, a node with a majority's total greets and searches every untold contact that is probably missing, and four more. |
 
-So a fleet with faults still pays two datagrams for each contact, once. It pays only on hosts that are on time, and never at its start. Such a link is found from 2 s on, where the search began at 0.5 s.
+That narrows promise 3. One node that is cut off is still found, from 2 s on where its own search began at 0.5 s. But while other regions lack nodes too, its holder may guess wrong, until it has told all its contacts. The [limits](../docs/limits.md#where-answers-come-late) say so.
 
 ## Tables
 
@@ -66,8 +68,16 @@ A node's own seed follows from its id, so neighbours share one. Small regions sp
 | 0.25 s twice, then doubling | At 10% loss, healthy nodes reported that no peer answers. |
 | **0.25 s, doubling every second round up to 4 s** | Kept. A reply with another clock or epoch length ends the backing off, or one wrong seed would get a node to blame its own clock. |
 
+## At scale, and on real agents
+
+`go test ./lab/faults -run - -bench Joining -cold-nodes 200000` starts the nodes within a second, at 100 µs an event with 78 to a core, seeds included. They sent 33 datagrams in the first epoch, of which 10 were hellos, and 89 in the second. The first answer counted 166,723. The run was stopped there, after 3.5 hours of CPU, so it does not show when the fleet is whole.
+The seeds set the pace, at about 3,000 nodes a second each. Most hellos are still dropped, since no node can know of the crowd before it is answered.
+
+400 real agents on four cores, at 10% loss, got 93,522 datagrams through by the end of their third epoch with ac96335f, and 34,751 now. Each is of one run.
+
 ## Wrong guesses
 
+- A cheap start was taken to be harmless to the queue run. But the old one left nodes strained, which hid a storm of rumours at later closes: 7 of 26 seeds had one, against none. The rumour is gone.
 - A crowd was to begin at 64 joiners, and not 192. A node that is referred tells no other seed of itself, and a fleet of 150 then lost a link that promise 3 counts.
 - The probes seemed to come from a first climb that widens too soon. Holding that back gained nothing, and was dropped: each node probes about eight, as hints lead it to better parents.
 - Swaps that filled a datagram each set off a test of the path's size. They now stop at 900 bytes.
