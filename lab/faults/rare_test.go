@@ -32,11 +32,10 @@ func TestARestartedNodeFindsTheOneContactThatItReaches(t *testing.T) {
 	t.Parallel()
 	const moved = 45
 	for draw := range uint64(12) {
-		s := inRegions(t, lossy, 16, 16, 14)
+		s := inRegions(t, scenario.Options{Day: scenario.Lossy, Seed: draw}, 16, 16, 14)
 		successor := s.AddSpare(moved, 2)
-		s.Luck = draw
 		f := startWith(t, s, sim.Options{Unchecked: true})
-		f.until(f.midway(7)) // It has saved all its contacts.
+		f.until(f.Close(7) - 100*ms) // It has saved all its contacts.
 		contacts := slices.DeleteFunc(f.Contacts(moved), func(m int32) bool { return slices.Contains(s.Seeds, int(m)) })
 		hub, others := int(contacts[int(draw)*len(contacts)/12]), without(f.all, moved)
 		f.Kill(moved)
