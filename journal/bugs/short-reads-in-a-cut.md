@@ -27,4 +27,14 @@ An answer of the last minute gives that doubt if it lacks enough nodes. Stand-in
 **Measured.** `faults.TestALongWindowInACutIsWholeOrFails` cuts off the five keepers of one shelf among fourteen sites, and reads on every node through the cut and the heal.
 Before, 863 of about 6,000 reads were short. Now none is, and a third fail.
 
+**Evicted minutes.** That last doubt refused a healthy fleet: keepers at `--max-history` drop minutes of the last hour, so from its tenth minute every long read got 503.
+A reader that finds such a gap now asks the keeper up to when it has evicted, and doubts only later gaps. Other reads cost nothing more.
+Every node evicts, though, so a stand-in has that excuse too: believing any node gave 812 for a million, early in a cut. So only one that has kept the shelf for two minutes has it, and by then answers show a cut.
+A keeper that is new or has restarted thus has such reads refused for two minutes, and until it next evicts. That ends within the hour in any case.
+
+The refusal had hidden a second fault, which at first looked like the stand-ins' doing, until it showed with no cut: 826 for a million.
+Live answers stood in for the evicted minutes, so the window was divided inside an hour whose earlier minutes were gone too, and neither part took that hour's row.
+Such a window is now read a second time with the whole hour from the keepers. The larger wins, since an hour that lost minutes while it was open is short.
+The tests are `faults.TestLongReadsWorkOnceRecentMinutesAreEvicted` and `faults.TestStandInsThatEvictAreNotTakenForKeepers`.
+
 **What is left.** In the first epoch of a cut, a process that has run for under ten minutes has no doubt yet. Nor has a breakdown that lacks under half of its regions' rows. Both give a `partial` window that is `owed`.

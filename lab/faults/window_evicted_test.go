@@ -47,6 +47,38 @@ func TestHoursStayWholeAndGrowOnceTheirMinutesAreEvicted(t *testing.T) {
 	}
 }
 
+// A keeper that has evicted a minute lacks it just as a stand-in does, but a healthy fleet is not refused.
+func TestLongReadsWorkOnceRecentMinutesAreEvicted(t *testing.T) {
+	t.Parallel()
+	disks := make([]settle.Memory, 3)
+	s := shops{fleet: startWith(t, inRegions(t, scenario.Options{Epoch: time.Minute, Epochs: 60}, 2, 1),
+		sim.Options{Unfed: true, Unchecked: true, Configure: func(m int, c *node.Config) { c.Rows = &disks[m] }})}
+	s.first = -180
+	s.until(s.midway(3))
+	s.sell(100, true, 0)
+	sold := 100.0
+	for epoch := int64(4); epoch < 24; epoch++ {
+		s.until(s.midway(epoch))
+		s.sell(1, false, s.all...)
+		if sold += 3; epoch == 9 {
+			for m := range disks {
+				disks[m].Ceiling = disks[m].Capacity() + disks[m].Excess()
+			}
+		}
+	}
+	s.until(s.Now() + 2*time.Minute)
+	end := s.Open(s.Base() + 25)
+	for _, m := range s.all {
+		if r := s.salesOn(m, node.Ask{End: end, Window: 24 * time.Hour, Once: true}); r.err != nil || r.least != sold {
+			t.Errorf("#%d has %v for the day, of %v", m, r, sold)
+		}
+		r := s.salesOn(m, node.Ask{End: end, Window: 20 * time.Minute, Step: time.Minute, Once: true})
+		if r.err != nil || len(r.Steps) == 0 || len(r.Steps) > 15 {
+			t.Errorf("#%d has %d steps (%v); want the newer ones, with at least five of twenty evicted", m, len(r.Steps), r.err)
+		}
+	}
+}
+
 func TestAYoungFleetsMonthIsReadByRegion(t *testing.T) {
 	s := openShops(t, nil, 2, 1)
 	s.until(s.midway(s.first))

@@ -110,3 +110,44 @@ func (s shops) readDay(machine int, metric string, done func(ask node.Ask, sum f
 		}
 	})
 }
+
+// Every node evicts most minutes of the last hour, and some of the hour before. The day's million is read all the same.
+// Then a cut takes the keepers, and their stand-ins evict too. Each read has the million, or fails.
+func TestStandInsThatEvictAreNotTakenForKeepers(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	const metric, million = "c1", 1_000_000
+	disks, keepers := make([]settle.Memory, 14), map[int]bool{}
+	s := openShops(t, func(machine int, cfg *node.Config) {
+		cfg.Rows = keptRows{&disks[machine], func(key settle.Key) {
+			if key.Shelf() == settle.HistoryShelf(0) && key.Span == settle.Hour && key.Level == settle.History {
+				keepers[machine] = true
+			}
+		}}
+	}, slices.Repeat([]int{1}, len(disks))...)
+	s.until(s.midway(s.first))
+	for s.sell(million, false, 0); s.Now() < 75*time.Minute; s.until(s.Now() + time.Minute) {
+		s.sell(1, false, s.all...)
+	}
+	for m := range disks {
+		disks[m].Ceiling = (disks[m].Capacity() + disks[m].Excess()) / 10
+	}
+	s.until(s.Now() + time.Minute)
+	readAll := func(mayFail bool) {
+		for _, m := range s.all {
+			s.readDay(m, metric, func(ask node.Ask, sum float64, err error) {
+				if ask.Step == 0 && (err == nil && sum < million || err != nil && !mayFail) {
+					t.Errorf("at %v #%d reads %v (%v) for %+v", s.Now(), m, sum, err, ask)
+				}
+			})
+		}
+		s.until(s.Now() + 3*time.Second)
+	}
+	readAll(false)
+	s.until(s.Close(s.At(s.Now())+3) + 2*time.Second) // Those reads have ended, and no answer will show the cut for most of an epoch.
+	s.Cut(scenario.Nodes(slices.Sorted(maps.Keys(keepers))...))
+	for range 40 {
+		readAll(true)
+	}
+	s.until(s.Now() + 30*time.Second)
+}

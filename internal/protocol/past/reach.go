@@ -2,9 +2,11 @@ package past
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/settle"
 )
 
 // When a cut takes all the keepers of a shelf, other nodes stand in for them, and reply to reads with the few rows that they have.
@@ -30,8 +32,22 @@ func (c piece) mayBeStandIns(s sheet, known surroundings) bool {
 // isBeyondAnswers reports whether a minute is older than the node's live answers.
 func (p *Reader) isBeyondAnswers(minute int64) bool { return minute < p.Epochs.MinuteOf(p.oldest()) }
 
-// mustHaveRows reports whether this process has answered for some epochs so long ago that keepers have rows of them.
-// That shows stand-ins before any answer has shown the cut.
+// showsStandIns tells done whether keepers would have rows for some of the gaps that a read of the minutes from from up to to has left.
+// That shows stand-ins before any answer has shown the cut. Keepers lack only the minutes that they say they have evicted.
+func (p *Reader) showsStandIns(gaps []recall.Span, from, to int64, done func(bool)) {
+	if !slices.ContainsFunc(gaps, p.mustHaveRows) {
+		done(false)
+		return
+	}
+	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * from, To: 60 * to, Step: settle.EvictedTo}, func(rows []settle.Row, err error) {
+		done(err != nil || len(rows) != 1 || slices.ContainsFunc(gaps, func(gap recall.Span) bool {
+			gap.First = max(gap.First, p.Epochs.At(time.Duration(rows[0].Start)*time.Second)+1)
+			return p.mustHaveRows(gap)
+		}))
+	})
+}
+
+// mustHaveRows reports whether this process has answered for some epochs so long ago that their rows have reached the keepers.
 func (p *Reader) mustHaveRows(in recall.Span) bool {
 	in.First, in.Last = max(in.First, p.startEpoch()+1), min(in.Last, p.Epochs.At(p.Now.Wall-witnessAfter))
 	return len(p.answers(in)) > 0

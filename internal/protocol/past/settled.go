@@ -384,15 +384,18 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figu
 			}
 			steps[row.Start] = c
 		}
-		if gaps := p.gaps(rows, from, to, step); len(gaps) > 0 && !p.ReachesKeepers() || slices.ContainsFunc(gaps, p.mustHaveRows) {
-			done(nil, errOutOfReach)
-			return
-		}
-		var all []Figures
-		p.inTurn(rows.bytes(), func(next func()) {
-			p.Recall.Offload(func() { all, err = stepsOver(ask, steps, known) }, func() {
-				done(all, err)
-				next()
+		gaps := p.gaps(rows, from, to, step)
+		p.showsStandIns(gaps, from, to, func(doubted bool) {
+			if doubted || len(gaps) > 0 && !p.ReachesKeepers() {
+				done(nil, errOutOfReach)
+				return
+			}
+			var all []Figures
+			p.inTurn(rows.bytes(), func(next func()) {
+				p.Recall.Offload(func() { all, err = stepsOver(ask, steps, known) }, func() {
+					done(all, err)
+					next()
+				})
 			})
 		})
 	})

@@ -202,26 +202,61 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 			p.fallBack(ask, err, done)
 			return
 		}
-		for minute := known; minute < to && !ask.doubted; minute++ {
-			ask.doubted = minutes[minute] == nil && p.mustHaveRows(p.spanOf(minute, minute+1))
+		var gaps []recall.Span
+		if p.isBeyondAnswers(from) { // Otherwise the node's own answers make up for them.
+			gaps = p.gaps(rows, known, to, 1)
 		}
-		parts, settled := p.plan(ask, from, known, to, minutes), p.plan(ask, from, to, to, nil)
-		p.readParts(ask, parts, "", func(f Figures, err error) {
-			if f.lostRows && !f.lostEpochs && err == nil && len(p.answers(p.spanOf(known, to))) > 0 {
-				p.readAgain(ask, p.planCompared(ask, from, known, to), f, done)
-				return
+		p.showsStandIns(gaps, known, to, func(doubted bool) {
+			ask.doubted = doubted
+			p.readSurveyed(ask, from, known, to, minutes, p.orByTheHour(ask, from, known, to, minutes, done))
+		})
+	})
+}
+
+// orByTheHour wraps done for a window that spans the hour in which the node's answers begin. If those stand in for evicted minutes,
+// the hour's earlier minutes are in no part of it. So it is read again with that hour's own row, which may itself be short, and the larger is given.
+func (p *Reader) orByTheHour(ask WindowAsk, from, known, to int64, minutes map[int64]*body.Body, done func(Figures, error)) func(Figures, error) {
+	start := known - known%60
+	end, isSplit := start+60, false
+	for minute := known; from <= start && end <= to && minute < end && !isSplit; minute++ {
+		in := p.spanOf(minute, minute+1)
+		isSplit = minutes[minute] == nil && !p.isUnsettled(in.Last) && len(p.answers(in)) > 0
+	}
+	if !isSplit {
+		return done
+	}
+	return func(first Figures, err error) {
+		if err != nil {
+			done(first, err)
+			return
+		}
+		p.readParts(ask, p.plan(ask, from, end, to, minutes), "", func(second Figures, err error) {
+			if err == nil && first.hasMoreThan(second) {
+				second = first
 			}
-			if !f.lostEpochs || slices.EqualFunc(parts, settled, func(a, b part) bool { return a.Span == b.Span && a.settled == b.settled }) {
-				done(f, err)
-				return
+			done(second, err)
+		})
+	}
+}
+
+// readSurveyed is the rest of survey, given the keepers' rows of the minutes from known on.
+func (p *Reader) readSurveyed(ask WindowAsk, from, known, to int64, minutes map[int64]*body.Body, done func(Figures, error)) {
+	parts, settled := p.plan(ask, from, known, to, minutes), p.plan(ask, from, to, to, nil)
+	p.readParts(ask, parts, "", func(f Figures, err error) {
+		if f.lostRows && !f.lostEpochs && err == nil && len(p.answers(p.spanOf(known, to))) > 0 {
+			p.readAgain(ask, p.planCompared(ask, from, known, to), f, done)
+			return
+		}
+		if !f.lostEpochs || slices.EqualFunc(parts, settled, func(a, b part) bool { return a.Span == b.Span && a.settled == b.settled }) {
+			done(f, err)
+			return
+		}
+		// The figures behind the node's own answers are out of reach, so the keepers may have more after all.
+		p.readParts(ask, settled, "", func(kept Figures, failure error) {
+			if kept.Open = true; failure == nil && (err != nil || kept.MissingEpochs < f.MissingEpochs) {
+				f, err = kept, nil
 			}
-			// The figures behind the node's own answers are out of reach, so the keepers may have more after all.
-			p.readParts(ask, settled, "", func(kept Figures, failure error) {
-				if kept.Open = true; failure == nil && (err != nil || kept.MissingEpochs < f.MissingEpochs) {
-					f, err = kept, nil
-				}
-				done(f, err)
-			})
+			done(f, err)
 		})
 	})
 }

@@ -142,6 +142,8 @@ type room struct {
 	floors floors
 	// evicted counts rows.
 	evicted uint64
+	// The node has had rows of the history's slice 0 from keptFrom to keptTo, with no break of over freshFor.
+	keptFrom, keptTo time.Duration
 	// roomierUntil is until when some peer is known to have far more room.
 	roomierUntil time.Duration
 	// The store is next measured at measureAt. It counts as NearlyFull or Overfull until the other times.
@@ -157,6 +159,28 @@ func (s *Service) Room() Room {
 		return NearlyFull
 	}
 	return Roomy
+}
+
+// EvictedTo is the Step of a Query that asks up to when a keeper of the history has evicted its minutes. That time is the Start of the one row of the result.
+const EvictedTo = -3
+
+// evictedTo answers such a query. A new keeper gives zero: it may be a stand-in in a cut that no answer has shown yet, and never have had those minutes.
+func (s *Service) evictedTo() []Row {
+	row := Row{Key: Key{Source: Source(HistoryShelf(0)), Period: Period{Span: Epoch}}, Weight: 1}
+	if s.Now.Mono-s.room.keptTo <= freshFor && s.room.keptTo-s.room.keptFrom > freshFor {
+		row.Start = s.room.floors[liveEpochs]
+	}
+	return []Row{row}
+}
+
+func (s *Service) noteKeeping() {
+	if len(s.held(HistoryShelf(0)).rows) == 0 {
+		return
+	}
+	if s.Now.Mono-s.room.keptTo > freshFor {
+		s.room.keptFrom = s.Now.Mono
+	}
+	s.room.keptTo = s.Now.Mono
 }
 
 // hasRoomFor reports whether the node would keep a row of another's. One from the future is offered again in its time.

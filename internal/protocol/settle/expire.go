@@ -159,6 +159,7 @@ func (s *Service) expire() {
 		maps.DeleteFunc(sh.summed, func(k Key, _ uint64) bool { return s.expired(k) })
 	}
 	s.shed()
+	s.noteKeeping()
 	s.makeRoom()
 	s.shelves = slices.DeleteFunc(slices.Clone(s.shelves), func(sh *shelf) bool {
 		for _, t := range sh.ties {

@@ -160,8 +160,12 @@ func (s *Service) newLoader() *loader { return &loader{Store: s.Store, turn: &s.
 
 // readLocal answers a query from the node's own rows.
 func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
-	if q.Step == weightsOnly {
+	switch q.Step {
+	case weightsOnly:
 		done(s.answerWeights(), nil)
+		return
+	case EvictedTo:
+		done(s.evictedTo(), nil)
 		return
 	}
 	index, figures, isOneSided := slices.Clone(s.held(q.Shelf).rows), s.Figures, q.Step != Verbatim && s.readsOneSided(q)
