@@ -58,4 +58,5 @@ It did not delete more than it added. Without tests, the rule took out 544 lines
   | 497052696 | All nodes crash 50 s after one has left, and forget that. It counts as written off. |
   | 578677795 | At 60% loss the engine takes over three minutes of CPU, which ends the run. Not traced. |
 
+- Of 300 later schedules of `settling-ageing`, 294409766 leaves two node-epochs owed after a crash of all nodes. Not traced.
 - Each write-off has the tree add up about 40 minutes again. That was not measured in a large fleet, where some node always vanishes.

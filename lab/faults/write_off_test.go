@@ -229,27 +229,19 @@ func TestWritesOfANodeThatMayHaveAgedOutSaySoAndAmendTheirMinute(t *testing.T) {
 	t.Parallel()
 	const pod = 3
 	w := startEphemeral(t, inRegions(t, ordinary, 4, 3), time.Minute)
-	isAwaited := func() (is bool) {
-		w.With(pod, func(n *node.Node, now clock.Time) {
-			r, err := n.Write(now, &node.Write{Write: own.Write{Batches: []*summary.Batch{{Counters: map[string]uint64{"other": 1}}}}})
-			testtool.Must(t, err)
-			is = r.Awaited
-		})
-		return is
-	}
 	end := w.settle()
 	heal := w.Cut(scenario.Nodes(pod))
-	if w.writeFor(30 * time.Second); !isAwaited() || w.shows(pod, node.ProblemNotAwaited) {
+	if w.writeFor(30 * time.Second); !w.isAwaited(pod) || w.shows(pod, node.ProblemNotAwaited) {
 		t.Error("it is not awaited just after the cut")
 	}
 	later := w.writeFor(5*time.Minute) - 2*time.Minute
-	if isAwaited() || !w.shows(pod, node.ProblemNotAwaited) {
+	if w.isAwaited(pod) || !w.shows(pod, node.ProblemNotAwaited) {
 		t.Error("it is awaited long after the cut")
 	}
 	w.expectWrittenOff(end, time.Minute, 1, 4)
 	w.expectWrittenOff(later, time.Minute, 0, 6)
 	heal()
-	if w.writeFor(2 * time.Minute); !isAwaited() || w.shows(pod, node.ProblemNotAwaited) {
+	if w.writeFor(2 * time.Minute); !w.isAwaited(pod) || w.shows(pod, node.ProblemNotAwaited) {
 		t.Error("it is not awaited after the heal")
 	}
 	w.expectWrittenOff(later, 4*time.Minute, 0, 0)
@@ -286,4 +278,35 @@ func TestALaterSuccessorDoesNotWriteAProcessOffAgain(t *testing.T) {
 	w.expectWrittenOff(end, time.Minute, 1, 1)
 	w.expectWrittenOff(end+time.Minute, time.Minute, 0, 0)
 	w.expectWrittenOff(end+2*time.Minute, time.Minute, 1, 1)
+}
+
+func TestNodesThatHaveLeftAreNotAwaitedThoughTheyAreMostOfTheFleetTheyRemember(t *testing.T) {
+	t.Parallel()
+	w, gone := startForgetting(t, inRegions(t, ordinary, 7), false, 0), span(3, 7)
+	w.settle()
+	for _, m := range gone {
+		w.Leave(m)
+	}
+	w.writeFor(time.Minute)
+	heal := w.Cut(scenario.Nodes(gone...))
+	w.startAll(gone, scenario.SameDisk)
+	if w.writeFor(time.Minute); w.isAwaited(3) {
+		t.Error("it is awaited inside the cut")
+	}
+	heal()
+	if w.writeFor(time.Minute); !w.isAwaited(3) {
+		t.Error("it is not awaited after the heal")
+	}
+}
+
+// isAwaited returns what the receipt of a write to another metric says.
+func (w *writers) isAwaited(machine int) (is bool) {
+	w.With(machine, func(n *node.Node, now clock.Time) {
+		r, err := n.Write(now, &node.Write{Write: own.Write{Batches: []*summary.Batch{{Counters: map[string]uint64{"other": 1}}}}})
+		if testtool.Must(w.t, err); !r.Counted {
+			w.t.Fatalf("the write is refused: %s", r.Reason)
+		}
+		is = r.Awaited
+	})
+	return is
 }

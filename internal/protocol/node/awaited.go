@@ -7,6 +7,7 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/past"
 	"peerstat/internal/protocol/roster"
 )
@@ -17,13 +18,16 @@ const MaxNamed, maxAsked = 8, 32
 // isAwaited reports whether windows are known to wait for what the node takes now. A majority that has counted it does so
 // for ForgetAfter, whatever it has heard since. Only a process on a lasting disk that has not stopped never ages out of that.
 func (n *Node) isAwaited() bool {
-	nodes, _ := n.time.LastMajority()
-	return nodes > 0 && !n.cfg.Ephemeral || n.now.Wall < n.standing.awaitedUntil || n.contacts.Alone()
+	return n.standing.wasCounted && !n.cfg.Ephemeral || n.now.Wall < n.standing.awaitedUntil || n.contacts.Alone()
 }
 
-// noteAwaited is told of each epoch in which a majority has this process.
-func (n *Node) noteAwaited(epoch int64) {
-	n.standing.awaitedUntil = n.epochs.Open(epoch) + n.members.SilentFor()
+// noteAwaited is told of each majority's total that has this process. The fleet may have shrunk since it stopped waiting for
+// a node, and nodes like that may be most of the fleet that they remember. So one of those needs nearly all of it.
+func (n *Node) noteAwaited(t *total.Total) {
+	s, epoch := &n.standing, t.Epoch
+	if s.wasCounted = s.wasCounted || !s.wasReleased || total.NearlyAll(t.Counted+t.Idle, t.Expected); s.wasCounted {
+		s.awaitedUntil = n.epochs.Open(epoch) + n.members.SilentFor()
+	}
 	if former := n.standing.former; former != (ident.ID{}) && epoch <= n.calendar.first+roster.StopEpochs { // That id cannot come back, since this node has its disk.
 		n.members.ForgetStop(former, epoch)
 	}

@@ -24,10 +24,9 @@ type move struct {
 	markedIn int64
 }
 
-// Former returns the id that the log had before a change of name or region, if this process has taken that node's place.
+// Former returns the id of the log's last process, if this one has taken its place under another name or region.
 func (b *Book) Former() (id ident.ID, ok bool) {
-	m := b.feeders.move
-	return m.from, m.isHeir && m.from != ident.ID{} && m.from != b.host.ID
+	return b.namesakes.former, b.feeders.isInPlace && b.namesakes.former != ident.ID{}
 }
 
 // markMove comes before a write is logged. A process that no feeder and no sender of totals has reached has made nothing out of date.

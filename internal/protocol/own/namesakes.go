@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
@@ -61,6 +62,8 @@ type namesakes struct {
 	// lived is the note of the folder's earlier processes, and followsOn is set if this one began as they ended.
 	lived     life
 	followsOn bool
+	// former is the id of the folder's last process, if that was another.
+	former ident.ID
 }
 
 // namesake is a disk that is awaited. The disk zero is that of a process which only the roster has seen.
