@@ -50,3 +50,25 @@ The further rows go with their minutes, or an hour after their booking's hour. A
 ## Still open
 
 Two nodes can share a booking. If one's row is lost with all its keepers before the other's has left, the sum has only one of them: `settle.TestRowsOfOneBookingCountThoughOneIsLostBeforeTheOtherLeaves`, which is expected to fail.
+This is a regression, since grafts held that case, and it breaks S2 and S3.
+
+We ran that scenario on settlement alone, with 24 simulated nodes and 40 seeds. In 10 the cut-off node was among the keepers that lost their disks, and those are left out.
+
+| Case | Runs | Its write is lost | The other's is lost | A write counts twice |
+| --- | --- | --- | --- | --- |
+| No disk is lost | 40 | 0 | 0 | 0 |
+| The cut-off row is the lighter | 30 | 11 | 0 | 0 |
+| The rows weigh the same | 30 | 11 | 0 | 0 |
+| The cut-off row is the heavier | 30 | 0 | 11 | 0 |
+| Its writer deletes it, and books it anew at the heal | 30 | 0 | 0 | 0 |
+| The same with two nodes cut off, and no disk lost | 40 | 0 | 0 | 40 |
+
+So the late row can also displace a write that had reached the history. Of these mends, only the first was tried:
+
+| Option | Verdict |
+| --- | --- |
+| Book a row anew when it arrives late | It passes the test, and doubles the write after an ordinary cut. The writer's side already has the row under its old key. A lone writer cannot tell a lost row from a lost reply either. |
+| Mark a sum that differs from its keeper's rows | Weights and checksums show that two sums differ, but not whether one contains the other. A sum that displaces another looks like ordinary growth. |
+| A booking for each writer | It is exact, but the history would take a row from every writer. |
+| A booking for each writer only while it is cut off | Nothing counts twice, as the key is fixed before the row exists. It leaves the epoch and a half before a node notices a cut, and a node that crashes. It changes stored keys. |
+| A booking's sum lists its processes' rows and their weights | This is the one to build. A keeper that meets two sums, of which neither contains the other, keeps the window `owed` until one contains both. Only one booking's rows are listed, so the cost should be well below that of grafts. To count both writes, it must also fetch the rows that the kept sum lacks. |
