@@ -39,11 +39,12 @@ func TestAHostThatIsSlowerThanTheRestRecoversFromAStart(t *testing.T) {
 	startCrowded(t, scenario.Unequal, 1, 9)
 }
 
+// About one fleet in sixteen shows it.
 func TestAHostThatIsSlowerThanTheRestIsWholeAMinuteAfterAStart(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A saturated host among healthy ones can be left out for over a minute after a start", `promise 3`, untilOneFails(8, func(t *testing.T, seed uint64) {
-		startCrowded(t, scenario.Unequal, 1+seed, scenario.Unequal.Usual().Warmup)
+	known.Bug(t, "A saturated host among healthy ones can be left out for over a minute after a start", `promise 3`, untilOneFails(48, func(t *testing.T, seed uint64) {
+		startCrowded(t, scenario.Unequal, 204+seed, scenario.Unequal.Usual().Warmup)
 	}))
 }
 
