@@ -14,7 +14,7 @@ The figures are for each node, in the first two epochs of 1,000 simulated nodes 
 | Searches | 9 | 0 | 0 |
 | Reads of the past | 13 | 0 | 0 |
 
-The first four rows are joining. With their acknowledgements they now take 58. The whole of the 20 s takes about 120, since it also has the tree, the first total and the first rows.
+The first four rows are joining. With their acknowledgements they now take 59. The whole of the 20 s takes about 120, since it also has the tree, the first total and the first rows.
 
 ## What each change gained
 
@@ -57,6 +57,8 @@ Fewer swaps left poor tables, and the cause was not their number. Each of three 
 | 1 | With the four nearest | 0 | 7% |
 | 3 | With the four nearest | 10% | 29% |
 | 3 | **The same, and a node that another seed has served asks its own too** | 0.3% | 6% |
+
+Some tables still lacked a neighbour after 30 s. So any gain brings the gap back to 2.5 s, and a crowd's swaps stay full for 40 s, at one more datagram.
 
 A node's own seed follows from its id, so neighbours share one. Small regions spread slowly by swaps, so a node that sees one in a total now asks for a contact there, as in a wide fleet.
 
