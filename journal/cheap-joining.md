@@ -73,6 +73,8 @@ A node's own seed follows from its id, so neighbours share one. Small regions sp
 ## At scale, and on real agents
 
 `go test ./lab/faults -run - -bench Joining -cold-nodes 200000` starts the nodes within a second, at 100 µs an event with 78 to a core, seeds included. They sent 33 datagrams in the first epoch, of which 10 were hellos, and 89 in the second. The first answer counted 166,723. The run was stopped there, after 3.5 hours of CPU, so it does not show when the fleet is whole.
+With 100,000 nodes, the first answer counted 99,988 and the second all, within 39 s of the start. The three epochs took 48, 94 and 115 datagrams. So joining takes well over 60 there: about 20 for hellos, 27 for swaps and 20 to tell the roster's stewards, without acknowledgements.
+
 The seeds set the pace, at about 3,000 nodes a second each. Most hellos are still dropped, since no node can know of the crowd before it is answered.
 
 400 real agents on four cores, at 10% loss, got 93,522 datagrams through by the end of their third epoch with ac96335f, and 34,751 now. Each is of one run.
