@@ -21,9 +21,23 @@ type verifying struct{ at, gap time.Duration }
 func (n *Node) least(t *total.Total) []total.Region {
 	var earlier []total.Region
 	if d := n.answers.draft(t.Epoch); d != nil {
-		earlier = d.caveats.Least
+		earlier = rebased(d.caveats.Least, d.shown, t)
 	}
 	return n.members.Least(t, earlier)
+}
+
+// rebased returns what was expected beyond one total, for another of its epoch. A wide fleet's further nodes are added
+// to the row for the rest, which stands for other regions in each total.
+func rebased(least []total.Region, from, to *total.Total) []total.Region {
+	if len(least) != 1 || least[0].Name != total.Rest {
+		return least
+	}
+	more := from.Expecting(least).Expected - to.Expected
+	if more <= 0 {
+		return nil
+	}
+	rest := total.RowIn(to.AsMade().Regions(), total.Rest)
+	return []total.Region{{Name: total.Rest, Expected: rest.Expected - rest.Clones + more}}
 }
 
 // review judges the open answers again once the floors have changed, or a sign of other nodes has come.
