@@ -44,7 +44,7 @@ func TestAFloodOfJunkChangesNoAnswerAndGetsNoReply(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	sent, start := make(chan int, 1), time.Now()
 	go func() { sent <- flood(ctx, conn, target, 100_000) }()
-	n.check(n.feedAtOnce(), n.feedAtOnce())
+	n.check(n.feed(), n.feed())
 	stop()
 	total, took, drops := <-sent, time.Since(start), n.nodes[0].status().Drops
 	t.Logf("sent %d, %.0f a second; counted %v", total, float64(total)/took.Seconds(), drops)
@@ -78,7 +78,7 @@ func TestStalledWatchersDelayNothing(t *testing.T) {
 	events := p.watch("")
 	var epochs []int64
 	for range 6 { // each event is 2 MB, which soon fills the sockets' buffers
-		epochs = append(epochs, n.feedAtOnce(func(epoch int64) { p.write(epoch, `"gauges":{`+strings.Join(gauges, ",")+"}") }))
+		epochs = append(epochs, n.feed(func(epoch int64) { p.write(epoch, `"gauges":{`+strings.Join(gauges, ",")+"}") }))
 	}
 	n.check(epochs...)
 	for _, epoch := range epochs {
@@ -110,7 +110,7 @@ func TestBadDisksAreReportedAndDelayNothing(t *testing.T) {
 	damaged.saysOnce("state_damaged")
 	unusable.saysOnce("state_unsaved")
 	full.saysOnce("state_unsaved")
-	n.settle().check(n.feedAtOnce(), n.feedAtOnce())
+	n.settle().check(n.feed(), n.feed())
 	for _, name := range []string{store.FileName, store.DamagedName} {
 		_, err := os.Stat(filepath.Join(dir, name))
 		testtool.Must(t, err)

@@ -247,17 +247,11 @@ func (n *network) feed(more ...func(epoch int64)) int64 {
 		for _, step := range more {
 			step(epoch)
 		}
-	})
-}
-
-// feedAtOnce is feed where a fault must delay no write. Only a stall of the test itself excuses a second attempt.
-func (n *network) feedAtOnce(more ...func(epoch int64)) int64 {
-	n.t.Helper()
-	return n.feed(append(more, func(epoch int64) {
+		// Only a stall of the test itself excuses a second attempt.
 		if isOver(epoch) && testtool.Stalled(time.Unix(epoch, 0)) == 0 {
 			n.t.Errorf("the writes to epoch %d outlasted it", epoch)
 		}
-	})...)
+	})
 }
 
 // unstalled repeats a step until the test's process has run from two epochs before the step's epoch until its deadline, and returns that epoch.
