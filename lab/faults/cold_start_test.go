@@ -13,6 +13,7 @@ import (
 
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -135,6 +136,17 @@ func TestACrowdGetsThroughSeedsThatDropMostHellos(t *testing.T) {
 	heal()
 	f.wantWhole(2, f.all)
 	f.check()
+}
+
+// Each seed takes 200 datagrams a second, so it needs as long as one that takes 27,000 would among 200,000 nodes.
+func TestACrowdGetsThroughSeedsThatAreShortOfCPU(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "A crowd that starts on slow hosts can miss its first answers", `epoch 2: #\d+ ends on 1[2-4]\d\d of`, func(t *testing.T) {
+		s := plan(t, scenario.Options{Nodes: 1500, Day: scenario.Lossy, CPU: scenario.CPU{Cost: 5 * ms, PerCore: 1, FromStart: true, Batch: true}})
+		f := startWith(t, s, sim.Options{Unchecked: true, NoContacts: true, Cores: 2})
+		f.wantWhole(2, f.all)
+	})
 }
 
 // The node has never heard of the holder, which has had no cause to greet it.
