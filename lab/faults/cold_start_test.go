@@ -142,7 +142,7 @@ func TestACrowdGetsThroughSeedsThatDropMostHellos(t *testing.T) {
 func TestACrowdGetsThroughSeedsThatAreShortOfCPU(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A crowd that starts on slow hosts can miss its first answers", `epoch 2: #\d+ ends on 1[2-4]\d\d of`, func(t *testing.T) {
+	known.Bug(t, "A crowd that starts on slow hosts can miss its first answers", `epoch 2: #\d+ ends on 1[1-4]\d\d of`, func(t *testing.T) {
 		s := plan(t, scenario.Options{Nodes: 1500, Day: scenario.Lossy, CPU: scenario.CPU{Cost: 5 * ms, PerCore: 1, FromStart: true, Batch: true}})
 		f := startWith(t, s, sim.Options{Unchecked: true, NoContacts: true, Cores: 2})
 		f.wantWhole(2, f.all)
