@@ -50,12 +50,12 @@ func (n *Node) reportNotAwaited() {
 }
 
 // findAwaited completes what some windows say of whom they wait for. It calls done once.
-func (n *Node) findAwaited(windows []past.Figures, done func()) {
+func (n *Node) findAwaited(windows []past.Figures, lapses *past.Lapses, done func()) {
 	first := func(f past.Figures) []summary.Debtor {
 		all := cmp.Or(f.Debts, new(summary.Debts)).Debtors
 		return all[:min(len(all), MaxNamed)]
 	}
-	n.past.AllowForTheAway(windows, func() {
+	n.past.AllowForTheAway(windows, lapses, func() {
 		var unnamed []ident.Prefix
 		for _, f := range slices.Backward(windows) {
 			for _, d := range first(f) {

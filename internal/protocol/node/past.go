@@ -88,6 +88,10 @@ func (n *Node) readPast(r *read, last Answer) {
 }
 
 func (n *Node) readWindow(r *read, span recall.Span, then func(past.Figures)) {
+	var lapses *past.Lapses
+	if !r.ask.Live {
+		lapses = n.past.ReadLapses(span)
+	}
 	n.past.ReadWindow(past.WindowAsk{Span: span, Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion, Live: r.ask.Live, Exact: r.ask.End > 0}, func(f past.Figures, err error) {
 		if err != nil {
 			r.done(Result{}, err)
@@ -96,7 +100,7 @@ func (n *Node) readWindow(r *read, span recall.Span, then func(past.Figures)) {
 		if one := []past.Figures{f}; r.ask.Live {
 			then(f)
 		} else {
-			n.findAwaited(one, func() { then(one[0]) })
+			n.findAwaited(one, lapses, func() { then(one[0]) })
 		}
 	})
 }
@@ -111,7 +115,7 @@ func (n *Node) readMinutes(r *read) {
 	case r.ask.Step > 0:
 		ask := past.WindowAsk{Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion}
 		n.past.ReadSteps(ask, end-int64(r.ask.Window/time.Minute), end, int64(r.ask.Step/time.Minute), func(steps []past.Figures, err error) {
-			n.findAwaited(steps, func() {
+			n.findAwaited(steps, nil, func() {
 				var all Result
 				for _, f := range steps {
 					all.Steps = append(all.Steps, windowResult(r.ask, n.answerOver(f, began), f))

@@ -24,9 +24,44 @@ func (w *Window) await(debts *summary.Debts, tooLate bool) {
 	}
 }
 
+// Lapses is a read of the debts of the nodes that aged out before a minute. It runs beside the read of a window, which saves a round trip.
+type Lapses struct {
+	before int64
+	// ever are those that were awaited then, and still those that are now.
+	ever, still *summary.Debts
+	err         error
+	isRead      bool
+	// then is called once it is.
+	then func()
+}
+
+// ReadLapses begins the read for a window. It returns nil if that has no whole minute.
+func (p *Reader) ReadLapses(window recall.Span) *Lapses {
+	from, to := p.wholeMinutes(window)
+	if from == to {
+		return nil
+	}
+	l := &Lapses{before: from, then: func() {}}
+	awaitedFrom := func(at time.Duration) int64 {
+		return min(int64((at-settle.OpenFor).Truncate(24*time.Hour)/time.Minute), from)
+	}
+	end := func(still *summary.Debts, err error) {
+		l.still, l.err, l.isRead = still, err, true
+		l.then()
+	}
+	p.readLapses(awaitedFrom(time.Duration(from)*time.Minute), from, func(ever *summary.Debts, err error) {
+		if l.ever = ever; ever == nil {
+			end(nil, err)
+		} else {
+			p.readLapses(awaitedFrom(p.Now.Wall), from, end)
+		}
+	})
+	return l
+}
+
 // AllowForTheAway has some windows wait for the nodes that aged out before them. They are oldest first, with no minute
-// that has figures between them. It calls done once.
-func (p *Reader) AllowForTheAway(windows []Figures, done func()) {
+// that has figures between them. It reads the lapses unless it is given them, and calls done once.
+func (p *Reader) AllowForTheAway(windows []Figures, l *Lapses, done func()) {
 	var from, to int64
 	if len(windows) > 0 {
 		from, to = p.wholeMinutes(windows[0].span())
@@ -35,31 +70,28 @@ func (p *Reader) AllowForTheAway(windows []Figures, done func()) {
 		done()
 		return
 	}
-	awaitedFrom := func(at time.Duration) int64 {
-		return min(int64((at-settle.OpenFor).Truncate(24*time.Hour)/time.Minute), from)
+	if l == nil || l.before != from {
+		l = p.ReadLapses(windows[0].span())
 	}
-	apply := func(ever, still *summary.Debts, err error) {
+	l.then = func() {
+		still := l.still
 		for i := range windows {
 			w := &windows[i].Window
 			isOld, own := p.isOld(w.span().Last), w.Debts
 			if isOld || still == nil {
-				w.await(ever, true)
+				w.await(l.ever, true)
 			} else {
 				w.await(still, false)
 			}
-			if w.Open = w.Open || err != nil && !isOld; w.lapses && !isOld {
+			if w.Open = w.Open || l.err != nil && !isOld; w.lapses && !isOld {
 				still = still.Union(own.Lasting())
 			}
 		}
 		done()
 	}
-	p.readLapses(awaitedFrom(time.Duration(from)*time.Minute), from, func(ever *summary.Debts, err error) {
-		if ever == nil {
-			apply(nil, nil, err)
-			return
-		}
-		p.readLapses(awaitedFrom(p.Now.Wall), from, func(still *summary.Debts, err error) { apply(ever, still, err) })
-	})
+	if l.isRead {
+		l.then()
+	}
 }
 
 // readLapses gives done the debts of some minutes that keep later ones open.
