@@ -99,14 +99,36 @@ func (p Period) bucket() int {
 	return int(p.Start/Day.Seconds())<<1 | 1
 }
 
+// A digest has 48 bits. In a fleet of 200,000, two that should differ are then equal about once in centuries.
+const digestBytes, digestMask = 6, 1<<48 - 1
+
+func appendDigest(b []byte, digest uint64) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, uint16(digest>>32)), uint32(digest))
+}
+
+// appendSeconds takes a byte less for whole minutes, which a check's times nearly always are.
+func appendSeconds(b []byte, seconds int64) []byte {
+	if seconds%60 == 0 {
+		return binary.AppendUvarint(b, uint64(seconds/60)<<1)
+	}
+	return binary.AppendUvarint(b, uint64(seconds)<<1|1)
+}
+
+func readSeconds(r *wire.Reader) int64 {
+	n := r.Uvarint()
+	if n&1 == 0 {
+		return int64(n>>1) * 60
+	}
+	return int64(n >> 1)
+}
+
 // digests returns the digest of each bucket that a check covers, and their sum.
 func (sh *shelf) digests(c *check) (buckets map[int]uint64, sum uint64) {
 	buckets = map[int]uint64{}
 	for i := range sh.rows {
 		if e := &sh.rows[i]; c.covers(e) {
 			hash := ident.Mix(ident.Mix(e.ID.Node, uint64(e.ID.Region)<<32|uint64(e.Boot), uint64(e.Level)), uint64(e.Booked)<<34+uint64(e.Start)<<2+uint64(e.Span), e.weight)
-			buckets[e.bucket()] += hash
-			sum += hash
+			buckets[e.bucket()], sum = (buckets[e.bucket()]+hash)&digestMask, (sum+hash)&digestMask
 		}
 	}
 	return buckets, sum
@@ -153,11 +175,11 @@ func (q *request) append(b []byte, from ident.ID) []byte {
 	}
 	if c := &q.check; q.flags&checks != 0 {
 		b = binary.BigEndian.AppendUint16(b, q.named)
-		b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, int(c.to)), int(c.to-c.from)), len(c.scope))
+		b = wire.AppendInt(appendSeconds(appendSeconds(b, c.to), c.to-c.from), len(c.scope))
 		for _, hash := range c.scope {
 			b = binary.BigEndian.AppendUint32(b, hash)
 		}
-		if b = binary.BigEndian.AppendUint64(b, c.digest); c.lag > 0 {
+		if b = appendDigest(b, c.digest); c.lag > 0 {
 			b = wire.AppendInt(b, c.lag)
 		}
 	}
@@ -194,8 +216,8 @@ func readRequest(r *wire.Reader, from ident.ID) *request {
 		q.shelf, q.rows, q.offers = readShelf(r), readRows(r, maxRows), readRows(r, maxOffers)
 	}
 	if c := &q.check; q.flags&checks != 0 {
-		q.named, c.to = r.Uint16(), int64(r.Uvarint())
-		c.from, c.scope, c.digest = c.to-int64(r.Uvarint()), readList(r, maxScope, r.Uint32), r.Uint64()
+		q.named, c.to = r.Uint16(), readSeconds(r)
+		c.from, c.scope, c.digest = c.to-readSeconds(r), readList(r, maxScope, r.Uint32), r.Fixed(digestBytes)
 		if r.Len() > 0 {
 			c.lag = r.Int(maxLag)
 		}
@@ -209,7 +231,10 @@ func readRequest(r *wire.Reader, from ident.ID) *request {
 }
 
 func (a *response) append(b []byte) []byte {
-	b = wire.AppendBytes(a.floors.append(append(b, a.flags, a.capacity)), a.wanted)
+	if b = append(b, a.flags, a.capacity); a.flags&(renames|differs) == 0 && a.floors == (floors{}) && len(a.wanted) == 0 {
+		return b // as most do
+	}
+	b = wire.AppendBytes(a.floors.append(b), a.wanted)
 	if a.flags&renames != 0 {
 		b = appendPeers(b, a.named)
 	}
@@ -217,14 +242,17 @@ func (a *response) append(b []byte) []byte {
 		b = wire.AppendInt(b, len(a.buckets))
 		last := 0
 		for _, bucket := range slices.Sorted(maps.Keys(a.buckets)) {
-			b, last = binary.BigEndian.AppendUint64(wire.AppendInt(b, bucket-last), a.buckets[bucket]), bucket
+			b, last = appendDigest(wire.AppendInt(b, bucket-last), a.buckets[bucket]), bucket
 		}
 	}
 	return b
 }
 
 func readResponse(r *wire.Reader) *response {
-	a := &response{flags: r.Byte(), capacity: r.Byte(), floors: readFloors(r), wanted: r.Bytes(maxOffers / 8), buckets: map[int]uint64{}}
+	a := &response{flags: r.Byte(), capacity: r.Byte(), buckets: map[int]uint64{}}
+	if r.Len() > 0 {
+		a.floors, a.wanted = readFloors(r), r.Bytes(maxOffers/8)
+	}
 	if a.flags&renames != 0 {
 		a.named = readPeers(r)
 	}
@@ -232,7 +260,7 @@ func readResponse(r *wire.Reader) *response {
 		bucket := 0
 		for range r.Int(r.Len()) {
 			bucket += int(r.Uvarint())
-			a.buckets[bucket] = r.Uint64()
+			a.buckets[bucket] = r.Fixed(digestBytes)
 		}
 	}
 	return a
