@@ -101,9 +101,10 @@ func (p *process) hour(metric string, settled bool) (count uint64, lacks int64) 
 	return count, a.Epoch - int64(a.Window.Epochs-a.Window.MissingEpochs)
 }
 
+const batches, interval = 4, 3 * time.Second
+
 // takeBatches returns a new agent once it has counted four batches. Each covers three epochs, so most of its growth waits in the agent.
 func takeBatches(t testing.TB, isDelta bool) *process {
-	const batches, interval = 4, 3 * time.Second
 	const readings = batches * batchPoints * filledBuckets * 30
 	p := newNetwork(t, 1).settle().nodes[0]
 	_, lacked := p.hour("latency", false)
@@ -137,7 +138,12 @@ func TestBatchesOfExponentialHistogramsExhaustNothing(t *testing.T) {
 	testtool.Long(t)
 	for name, isDelta := range temporalities {
 		t.Run(name, func(t *testing.T) { // not in parallel, since it is busy
-			takeBatches(t, isDelta).wantWithinCeiling()
+			p := takeBatches(t, isDelta)
+			p.wantWithinCeiling()
+			// On a core of its own, it would have counted all within 20 s of the last batch.
+			if cpu := p.cpu(); cpu > batches*interval+20*time.Second && !raceDetector() {
+				t.Errorf("the agent took %v of CPU", cpu)
+			}
 		})
 	}
 }

@@ -47,9 +47,13 @@ func (f *upgradingFleet) run(i int, program string) {
 	f.agents[i].Store(f.nodes[i].goClient())
 }
 
+// lastOldWrite is what each node takes just before its upgrade.
+var lastOldWrite = api.Readings{Feeder: &api.Feeder{ID: "before", Sequence: 1}, Counters: map[string]uint64{"orders": 1}}
+
 // upgrade restarts nodes with this release.
 func (f *upgradingFleet) upgrade(end func(*process), nodes ...int) {
 	for _, i := range nodes {
+		f.send(i, lastOldWrite)
 		end(f.nodes[i])
 		if f.run(i, os.Args[0]); f.nodes[i].has("log_damaged") || f.nodes[i].has("rows_damaged") {
 			f.t.Errorf("node %d takes its folder for damaged", i)
@@ -151,6 +155,11 @@ func TestNoWriteIsLostOrDoubledByAnUpgrade(t *testing.T) {
 			f.upgrade(stop, 4, 5)
 			f.settle()
 			f.stopFeeding()
+			for i := range f.nodes {
+				if receipt, err := f.agents[i].Load().Record(t.Context(), lastOldWrite); !receipt.Duplicate {
+					t.Errorf("node %d gives the retry of an old agent's write the receipt %+v (%v)", i, receipt, err)
+				}
+			}
 
 			end := nextMinute()
 			time.Sleep(time.Until(end))
