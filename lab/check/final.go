@@ -35,7 +35,7 @@ func (s settledCheck) sort(process int, w Window) (n sorted) {
 }
 
 // checkShort tests that a window which lacks writes says so. A doubtful write excuses only itself, and a write-off only one node.
-func (s settledCheck) checkShort(who string, w Window) {
+func (s settledCheck) checkShort(who string, w Window, healed bool) {
 	var all sorted
 	short := map[Name]bool{}
 	for i, p := range s.rec.Processes {
@@ -43,14 +43,14 @@ func (s settledCheck) checkShort(who string, w Window) {
 		if lacks := n.due - w.ByProcess[p.Label]; lacks > 0 && w.Final {
 			short[s.nameOf(p)] = true
 		}
-		if w.WrittenOff == 0 || !s.mayBeWrittenOff(p, w, false) {
+		if w.WrittenOff == 0 || !s.mayBeWrittenOff(p, w, healed) {
 			all.due, all.plain = all.due+n.due, all.plain+n.plain
 		}
 	}
 	switch {
 	case w.Final && w.least() < all.due:
 		s.fail(ShortShows, "%s has a final window from epoch %d with %v of %d writes", who, w.First, w.counts(), all.due)
-	case len(short) > w.WrittenOff || slices.ContainsFunc(slices.Collect(maps.Keys(short)), func(n Name) bool { return !s.writeOffs(w, false)[n] }):
+	case len(short) > w.WrittenOff || slices.ContainsFunc(slices.Collect(maps.Keys(short)), func(n Name) bool { return !s.writeOffs(w, healed)[n] }):
 		s.fail(ShortShows, "%s has a final window from epoch %d that lacks writes of %v, and has %d written off", who, w.First, short, w.WrittenOff)
 	case w.least() < all.plain && w.Status == Converged && w.Counted >= w.Expected && w.Owed == 0 && !w.Flagged:
 		s.fail(ShortShows, "%s has a window from epoch %d with %v of %d writes, and nothing says so", who, w.First, w.counts(), all.plain)

@@ -121,7 +121,7 @@ func checkSettled(c *checker) *Report {
 		who, healed := s.name(a.process), a.At >= c.s.Settlement.Calm+scenario.HealFor
 		for _, w := range a.Windows {
 			s.epoch, report.Answers = w.Last, report.Answers+1
-			s.checkWindow(who, w, a.Minutes)
+			s.checkWindow(who, w, a.Minutes, healed)
 			if s.checkWaits(who, w); a.Minutes {
 				s.checkWriteOffs(who, w, healed)
 			}
@@ -163,7 +163,7 @@ func (s settledCheck) writes(first, last int64, region string, byRegion bool) co
 }
 
 // checkWindow tests what holds at any time.
-func (s settledCheck) checkWindow(who string, w Window, minutes bool) {
+func (s settledCheck) checkWindow(who string, w Window, minutes, healed bool) {
 	all := s.writes(w.First, w.Last, "", false)
 	s.checkAtMost(who, w.Tallied, all)
 	if w.Nodes != nil && w.Values.Count == len(all.values) {
@@ -180,7 +180,7 @@ func (s settledCheck) checkWindow(who string, w Window, minutes bool) {
 		s.fail(Views, "%s has regions that add up to %v in a window of %v", who, sum, w.counts())
 	}
 	if minutes {
-		s.checkShort(who, w)
+		s.checkShort(who, w, healed)
 	}
 }
 

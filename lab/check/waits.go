@@ -33,14 +33,60 @@ func (s settledCheck) isDeserted(p *Process) bool {
 	return !slices.ContainsFunc(s.rec.Processes, func(o *Process) bool { return o.Ended == clock.Never && s.nameOf(o).Region == s.nameOf(p).Region })
 }
 
+// rejoinsWithin is how many epochs after a fault the fleet may still take a node for absent.
+const rejoinsWithin = 3
+
+// wasOutOfReach reports whether a process was starved, paused or parted from half of the fleet near a window.
+func (s settledCheck) wasOutOfReach(p *Process, w Window) bool {
+	calendar := s.s.Calendar()
+	near := scenario.Span{From: calendar.Open(w.First - rejoinsWithin), To: calendar.Deadline(w.Last) + leavesWithin}
+	if s.s.CPU != nil && scenario.SpikeSpan.From < near.To || slices.ContainsFunc(p.Pauses, near.Overlaps) {
+		return true
+	}
+	machines, reached, isHit := map[int]bool{}, map[int]bool{}, false
+	for _, other := range s.rec.Processes {
+		if other.Started > near.To {
+			continue
+		}
+		isParted := slices.ContainsFunc(s.s.Links, func(f scenario.LinkFault) bool {
+			return f.During.Overlaps(near) && (s.s.Hits(&f, p.Node, other.Node) || s.s.Hits(&f, other.Node, p.Node))
+		})
+		machines[other.Node], isHit = true, isHit || isParted
+		if !isParted && other.Started <= max(near.From, s.s.Launch.To) && other.Ended > near.To && !slices.ContainsFunc(other.Pauses, near.Overlaps) {
+			reached[other.Node] = true
+		}
+	}
+	return isHit && 2*len(reached) <= len(machines)
+}
+
+// faultsOutlastAgeing reports whether the faults near a window last long enough to age out a process that runs.
+func (s settledCheck) faultsOutlastAgeing(p *Process, w Window) bool {
+	after, calendar := s.s.Settlement.ForgetAfter, s.s.Calendar()
+	near := scenario.Span{From: calendar.Open(w.First) - after - time.Minute, To: calendar.Close(w.Last) + after + time.Minute}
+	faults := slices.Clone(p.Pauses)
+	for _, f := range s.s.Links {
+		faults = append(faults, f.During)
+	}
+	if s.s.CPU != nil {
+		faults = append(faults, scenario.SpikeSpan)
+	}
+	var lasts time.Duration
+	for _, f := range faults {
+		if f.Overlaps(near) {
+			lasts += min(f.To, near.To) - max(f.From, near.From) + 2*s.s.Epoch
+		}
+	}
+	return lasts >= after
+}
+
 // mayBeWrittenOff reports whether a process may have been given up for some of a window. Once all has healed, it must never have delivered.
 func (s settledCheck) mayBeWrittenOff(p *Process, w Window, healed bool) bool {
 	plan, calendar := s.s.Settlement, s.s.Calendar()
 	if plan.ForgetAfter == 0 || p.Started > calendar.Close(w.Last) {
 		return false
 	}
-	if !healed && (len(s.s.Links) > 0 || s.s.CPU != nil || len(p.Pauses) > 0) {
-		return plan.Ephemeral || p.Ended != clock.Never
+	if !healed && (plan.Ephemeral || p.Ended != clock.Never) && s.wasOutOfReach(p, w) && s.faultsOutlastAgeing(p, w) {
+		return true
 	}
 	_, isFull := plan.FullDisks[p.Node]
 	isKnown := !p.Killed && p.Quitting > 0 && stopIsKnown(s.rec, p)
