@@ -19,6 +19,7 @@ const (
 	// outlasts most round trips, and twice as long after every second round, up to slowestJoin.
 	firstJoin, slowestJoin = 250 * time.Millisecond, 4 * time.Second
 	// Its first singleRounds, which take 11 s, each go to one seed. Any other round goes to seedsAtOnce.
+	// With short epochs it has one such round for each second of an epoch, or heavy loss would cost it its first answers.
 	singleRounds, seedsAtOnce = 9, 3
 	// One that another seed has referred asks its own up to ownSeedTries times more.
 	ownSeedTries = 3
@@ -279,7 +280,7 @@ func (j *Joiner) search() {
 	if isNew && j.referrals < maxReferrals {
 		say = j.link.Join
 	}
-	if isNew && !j.isRefused && j.rounds < singleRounds {
+	if isNew && !j.isRefused && j.rounds < min(singleRounds, int(j.link.Epoch()/time.Second)) {
 		atOnce = 1
 	}
 	if isNew && !j.isRefused && (j.Len() == 0 || j.referred) {
