@@ -67,6 +67,7 @@ const (
 	renames              // the keepers are not those last named, and follow
 	unsaved              // the sender is stopping, and the receiver's disk has not taken the rows in time
 	prompt               // the receiver's store is Prompt
+	plain                // it has no floors and wants nothing, so those fields are left out
 )
 
 // response is the reply to a request.
@@ -231,10 +232,11 @@ func readRequest(r *wire.Reader, from ident.ID) *request {
 }
 
 func (a *response) append(b []byte) []byte {
-	if b = append(b, a.flags, a.capacity); a.flags&(renames|differs) == 0 && a.floors == (floors{}) && len(a.wanted) == 0 {
-		return b // as most do
+	if a.floors == (floors{}) && len(a.wanted) == 0 {
+		b = append(b, a.flags|plain, a.capacity)
+	} else {
+		b = wire.AppendBytes(a.floors.append(append(b, a.flags, a.capacity)), a.wanted)
 	}
-	b = wire.AppendBytes(a.floors.append(b), a.wanted)
 	if a.flags&renames != 0 {
 		b = appendPeers(b, a.named)
 	}
@@ -250,9 +252,10 @@ func (a *response) append(b []byte) []byte {
 
 func readResponse(r *wire.Reader) *response {
 	a := &response{flags: r.Byte(), capacity: r.Byte(), buckets: map[int]uint64{}}
-	if r.Len() > 0 {
+	if a.flags&plain == 0 {
 		a.floors, a.wanted = readFloors(r), r.Bytes(maxOffers/8)
 	}
+	a.flags &^= plain
 	if a.flags&renames != 0 {
 		a.named = readPeers(r)
 	}
