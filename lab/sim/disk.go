@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -9,6 +10,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/wal"
 	"peerstat/lab/scenario"
 )
@@ -142,4 +144,9 @@ func (w *World) Disk(machine int) *disktest.Disk { return w.machines[machine].vo
 // CutPower ends the machine's process at once, and drops what its disk had not synced.
 func (w *World) CutPower(machine int) {
 	w.Do(scenario.Event{Action: scenario.Kill, Node: machine, PowerCut: true})
+}
+
+// Rows returns the weight of each row that a machine holds.
+func (w *World) Rows(machine int) map[settle.Key]uint64 {
+	return maps.Collect(w.machines[machine].rows.All())
 }

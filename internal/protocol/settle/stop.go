@@ -189,6 +189,9 @@ func (s *Service) isOnlyCopy(e *entry) bool {
 	return !e.safe && e.Level == Process && (e.entrusted || s.isOwn(e))
 }
 
+// isLeftHere reports whether a stopping node has left a process's row with this one, and no other is known to have it.
+func (e *entry) isLeftHere() bool { return e.Level == Process && e.entrusted && !e.taken }
+
 // Stays tells a stopping node of a peer that has joined, and is not stopping.
 func (s *Service) Stays(p link.Peer) {
 	if was := s.company.joining; was != (link.Peer{}) && was != p {

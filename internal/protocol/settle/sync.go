@@ -77,10 +77,10 @@ func (s *Service) sendsOneCopy() bool { return s.Link.Strained() || s.Link.Narro
 // isUrgent reports whether a row goes to a keeper before its period has ended. A process's row goes to two other nodes,
 // so that it outlives the loss of two disks. A strained node sends only its own, and its keeper passes that on a second later (own.go).
 // Any other row goes to the first keeper, and but for strain from there to the second, which is in another region: a reader may already rely on it.
-// A stopping one sends all, since a row's process may have gone before it.
+// A stopping one sends all, since a row's process may have gone before it. For the same reason its taker passes them on at once.
 func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	switch {
-	case s.stopping:
+	case s.stopping, e.isLeftHere():
 		return true
 	case e.Level != Process:
 		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first || sh.first && e.Level != Answer && !s.sendsOneCopy())
@@ -94,6 +94,12 @@ func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 // skips reports whether a stop has no time for a row, which has other keepers.
 func (s *Service) skips(sh *shelf, e *entry) bool {
 	return s.stopping && s.Link.Strained() && !s.mayBeLast(sh, e)
+}
+
+// lacksSecondCopy reports whether all the keepers that a shelf is tied to may lack a process's row. No node can make such a row again,
+// so it does not wait for a keeper that may only be restarting.
+func (sh *shelf) lacksSecondCopy(e *entry) bool {
+	return e.Level == Process && !slices.ContainsFunc(sh.ties, func(t *tie) bool { return (e.unsent|e.unsure)&t.bit == 0 })
 }
 
 // awaitsMinutes reports whether a row is a process's hour, of which a peer may lack a minute that it would take. If only the hour
@@ -150,7 +156,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 		case e.End() > due && !s.isUrgent(sh, t, e):
 		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
 			q.rows = append(q.rows, Row{Key: e.Key})
-		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent):
+		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent || sh.lacksSecondCopy(e)):
 			q.offers = append(q.offers, Row{Key: e.Key, Weight: e.weight})
 		default:
 			left = true
