@@ -98,7 +98,7 @@ func (n *Node) doubt(t *total.Total) string {
 		return "agents of another release are heard, and cannot be counted: finish the upgrade or the rollback"
 	case caller != stranger{} && n.now.Mono < caller.heard+strangerLasts && n.contacts.Alone():
 		return fmt.Sprintf("this node has no peer, but the agent at %v calls it: give it --join", caller.addr)
-	case n.lacksNewcomers(t):
+	case n.lacksNewcomers(t) && total.NearlyAll(t.Counted, t.Expected): // On the small side of a cut, any two that it once heard are a tenth.
 		return fmt.Sprintf(DoubtNewcomers+", up to %d: "+
 			"if that lasts, look at 'peerstat status' on them, and at their hosts' load", n.members.Strays(t))
 	case n.members.Copied():
