@@ -190,10 +190,14 @@ const (
 	Unfinished
 )
 
+// recordedWithin is in how many epochs another neighbour takes over from one that fails to record a fate.
+const recordedWithin = 6
+
 // Fates returns those of this node's absent neighbours and of its predecessor. Each stays for about an hour, so that it outlasts any node that is told.
 func (r *Roster) Fates() (fates []Fate) {
 	h := r.home
-	if own, _ := h.get(r.ownKey()); own.uncovered > 0 && own.uncovered < r.started() {
+	own, _ := h.get(r.ownKey())
+	if own.uncovered > 0 && own.uncovered < r.started() {
 		fates = append(fates, h.unfinished(&own, r.self, r.host.Epochs.At(r.started())))
 	}
 	for e := range r.absentNeighbours() {
@@ -218,7 +222,10 @@ func (r *Roster) Fates() (fates []Fate) {
 		default:
 			f.Kind = StayedAway
 		}
-		fates = append(fates, f)
+		// The neighbours of the time have recorded it. If each newcomer did so again, a fleet that churns would multiply its rows.
+		if f.Last+recordedWithin >= h.firstEpoch(&own) {
+			fates = append(fates, f)
+		}
 	}
 	return fates
 }
