@@ -124,10 +124,11 @@ func TestHostsOfBothFamiliesJoinThoseOfEither(t *testing.T) {
 	n.wantRoutesOnAll()
 }
 
-// wantRoutesOnAll requires every node to read an epoch's labelled series whole. It returns the sum of all that it wrote.
-func (n *network) wantRoutesOnAll() (hits int) {
+// wantRoutesOnAll requires every node to read an epoch's labelled series whole.
+func (n *network) wantRoutesOnAll() {
 	n.t.Helper()
-	epoch, hits := n.feedFewRoutes(2)
+	n.feedFewRoutes()
+	epoch := n.feedFewRoutes()
 	size := len(n.nodes)
 	for i, p := range n.nodes {
 		c := p.final(epoch, "&by=route&metric=hits").Counters["hits"]
@@ -136,29 +137,24 @@ func (n *network) wantRoutesOnAll() (hits int) {
 			n.t.Errorf("node %d reads %d groups with a sum of %v", i, len(c.Groups), c.Sum)
 		}
 	}
-	return hits
 }
 
 // fewRoutes are too many for the headline.
 const fewRoutes = 500
 
-// feedFewRoutes writes to every node in so many epochs in a row. It returns the last, and the sum of all writes that were taken.
-func (n *network) feedFewRoutes(epochs int) (last int64, hits int) {
+func (n *network) feedFewRoutes() int64 {
 	n.t.Helper()
-	last = testtool.InEpochs(n.t, time.Second, epochs, func(_ int, epoch int64) {
-		for i, p := range n.nodes {
-			var writes []string
-			for r := range fewRoutes {
-				writes = append(writes, fmt.Sprintf(`{"epoch":%d,"labels":{"route":"/%x/%060d"},"counters":{"hits":%d}}`, epoch, r*7919, r, i+1))
-			}
-			if code, text := p.do("POST", "/v1/readings", "["+strings.Join(writes, ",")+"]"); code == 200 {
-				hits += fewRoutes * (i + 1)
-			} else if code != 409 || !isOver(epoch) {
-				n.t.Fatalf("writing to epoch %d: %d %s", epoch, code, text)
-			}
+	epoch := nextEpoch()
+	for i, p := range n.nodes {
+		var writes []string
+		for r := range fewRoutes {
+			writes = append(writes, fmt.Sprintf(`{"epoch":%d,"labels":{"route":"/%x/%060d"},"counters":{"hits":%d}}`, epoch, r*7919, r, i+1))
 		}
-	})
-	return last, hits
+		if code, text := p.do("POST", "/v1/readings", "["+strings.Join(writes, ",")+"]"); code != 200 {
+			n.t.Fatalf("writing to epoch %d: %d %s", epoch, code, text)
+		}
+	}
+	return epoch
 }
 
 func TestWhereLargeDatagramsVanishTotalsAreWholeAndTheCauseIsNamed(t *testing.T) {
@@ -170,7 +166,7 @@ func TestWhereLargeDatagramsVanishTotalsAreWholeAndTheCauseIsNamed(t *testing.T)
 		(&host{t: t, pid: os.Getpid()}).sh("ip link set %s mtu 1100", h.port())
 	}
 	eventually(t, "a node names the cause", func() bool {
-		n.feedFewRoutes(1)
+		n.feedFewRoutes()
 		return slices.ContainsFunc(n.nodes, func(p *process) bool { return p.has("mtu") && strings.Contains(p.Text(), "1024 bytes") })
 	})
 	n.wantRoutesOnAll()

@@ -53,15 +53,13 @@ func decodeWith(b []byte, pairs *pairReader) (*Summary, error) {
 }
 
 // readTagged reads the fields that end a summary, up to one that it does not know.
-func (s *Summary) readTagged(r *wire.Reader) {
+func (h *Head) readTagged(r *wire.Reader) {
 	for r.Len() > 0 {
 		switch r.Byte() {
 		case clocksTag:
-			s.Clocks = Clocks(r.Bytes(5 * len(clockCounts{})))
+			h.Clocks = Clocks(r.Bytes(5 * len(clockCounts{})))
 		case lotsTag:
-			s.Lots = Lots(r.Bytes(maxLotsSize))
-		case agesTag:
-			s.readAges(r)
+			h.Lots = Lots(r.Bytes(maxLotsSize))
 		default:
 			return
 		}

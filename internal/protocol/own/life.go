@@ -28,11 +28,7 @@ func (b *Book) recallLife(cfg Config) {
 	for i := range l.disks {
 		l.disks[i] = r.Uint32()
 	}
-	switch l.until = int64(r.Uint64()); {
-	case r.Err() != nil:
-	case id != ident.Of(cfg.Region, cfg.Name):
-		b.namesakes.former = id
-	case !cfg.IsCopy:
+	if l.until = int64(r.Uint64()); r.Err() == nil && id == ident.Of(cfg.Region, cfg.Name) && !cfg.IsCopy {
 		b.namesakes.lived = l
 	}
 }

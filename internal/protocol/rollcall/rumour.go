@@ -76,9 +76,7 @@ func (r *round) stepRumours() {
 		return
 	}
 	changed := len(r.versions) > 1 || r.total.earlier != nil || r.rank.lost
-	// At the next close, each node that may lack a revision tests its parents itself. In that crowd a queue looks like a break.
-	checked := r.later() != nil && r.heldAt < r.later().Close
-	if u.left > 0 && u.told != r.rank && changed && !checked {
+	if u.left > 0 && u.told != r.rank && changed {
 		u.left, u.told = u.left-1, r.rank
 		r.show(r.siblings())
 	}

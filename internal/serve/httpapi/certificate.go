@@ -29,20 +29,15 @@ func (s *Server) loadCertificate() error {
 	return nil
 }
 
-// renewCertificate leaves the old certificate in force if the files are bad, or only half renewed.
-func (s *Server) renewCertificate() {
-	if err := s.loadCertificate(); err != nil {
-		s.agent.Report("tls_reload_failed", fmt.Sprintf("the old certificate stays in force: %v", err))
-	}
-}
-
-// currentCertificate never fails.
+// currentCertificate never fails. Files that are bad, or only half renewed, leave the old certificate in force.
 func (s *Server) currentCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	c := &s.certificate
 	if c.reading.TryLock() {
 		defer c.reading.Unlock()
 		if time.Since(c.read) >= rereadAfter {
-			s.renewCertificate()
+			if err := s.loadCertificate(); err != nil {
+				s.agent.Report("tls_reload_failed", fmt.Sprintf("the old certificate stays in force: %v", err))
+			}
 			c.read = time.Now()
 		}
 	}

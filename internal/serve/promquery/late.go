@@ -1,44 +1,30 @@
 package promquery
 
-// This file keeps late growth from raising a rule's rate. Live answers have such growth in the epoch in which it came, with its ages.
+// This file keeps late growth from raising a rule's rate. Live answers have such growth in the epoch in which it came, and not its date.
+// It belongs to the epochs that lacked something just before.
 
-import (
-	"peerstat/internal/agent"
-	"peerstat/internal/figures/summary"
-)
+import "time"
 
-// A lateKey is a metric's name, and a region or "".
-type lateKey struct{ metric, region string }
+// lateFor is how late growth may be and still be in a live answer.
+const lateFor = 5 * time.Minute
 
-// agesOf returns the ages of the late growth among some metrics, in the fleet and in each region.
-func agesOf(r agent.Result, metrics []*summary.Metric) map[lateKey]*summary.Ages {
-	ages := map[lateKey]*summary.Ages{}
-	add := func(m *summary.Metric, region string) {
-		if m != nil && m.Ages() != nil {
-			ages[lateKey{m.Name, region}] = ages[lateKey{m.Name, region}].Plus(m.Ages())
-		}
-	}
-	for _, m := range metrics {
-		add(m, "")
-		for _, region := range r.Regions {
-			share, _ := region.Figures.Metric(m.Kind, m.Name)
-			add(share, region.Name)
-		}
-	}
-	return ages
-}
-
-// lateFromBefore returns how much of a range's late growth is from before the epoch in which it opens.
+// lateFromBefore returns how much of a range's late growth may be from before it. None is if an earlier epoch of the range lacked fewer nodes
+// than the gap did. Otherwise the growth is taken to be spread over the longest time that it can be.
 func (c *column) lateFromBefore(start, end point, opens int64) (growth float64) {
-	key := lateKey{c.labels.Get(metricLabel), c.labels.Get(regionLabel)}
+	var least, last int
 	for i := start.frame; i < end.frame; i++ {
-		if frame := c.frames[i]; frame.timely != nil {
+		frame := c.frames[i]
+		if i == start.frame {
+			least = frame.lacks
+		}
+		if frame.timely != nil && least > 0 && least >= max(frame.lacks, last) {
 			late := c.growthIn(frame) - c.growthIn(frame.timely)
 			if i == start.frame {
 				late *= 1 - start.fraction
 			}
-			growth += frame.ages[key].OlderThan(frame.last-opens, late)
+			growth += late * max(1-float64(max(frame.first-opens, 0))/float64(c.lateEpochs), 0)
 		}
+		least, last = min(least, frame.lacks), frame.lacks
 	}
 	return growth
 }

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -83,9 +82,7 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) error {
 		if !isLabel || !isValues {
 			return errNoRoute
 		}
-		read = func(ctx context.Context, w http.ResponseWriter, f *form) error {
-			return s.labelValues(ctx, w, f, model.UnescapeName(name, model.ValueEncodingEscaping))
-		}
+		read = func(ctx context.Context, w http.ResponseWriter, f *form) error { return s.labelValues(ctx, w, f, name) }
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), min(f.duration("timeout", timeLimit), timeLimit))
 	defer cancel()

@@ -2,7 +2,6 @@ package render
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 	"weak"
 
@@ -30,10 +29,10 @@ type key struct {
 
 // windowKey is a node.Window but for its lowest shares, which follow from the summaries.
 type windowKey struct {
-	first, owed, amended                                         int64
-	unsettled, waiting                                           string
-	epochs, missing, counted, expected, mostExpected, writtenOff int
-	partial                                                      bool
+	first, owed                                      int64
+	unsettled                                        string
+	epochs, missing, counted, expected, mostExpected int
+	partial                                          bool
 }
 
 type link struct {
@@ -45,11 +44,7 @@ func keyOf(r reading, q query.Query) key {
 	k := key{digest: r.Total.Digest, expected: r.Expected, departed: r.Departed, replaced: r.Replaced, status: r.Status, final: r.Final, own: r.own != nil, query: queryKey(q, r.Result)}
 	summaries := r.Figures.Summaries
 	if w := r.Window; w != nil {
-		var waiting string
-		if w.Debts != nil {
-			waiting = fmt.Sprintf("%d %q", w.Debts.Count(), w.WaitingFor)
-		}
-		k.window = windowKey{w.FirstEpoch, w.Owed, w.Amended, w.Unsettled, waiting, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.WrittenOff, w.Partial}
+		k.window = windowKey{w.FirstEpoch, w.Owed, w.Unsettled, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.Partial}
 	} else {
 		summaries = summaries[1:] // the digest stands for the headline
 	}

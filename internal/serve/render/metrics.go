@@ -116,8 +116,7 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 			n.reported = min(m.Nodes, m.Whole()+m.Incomplete, s.Counted)
 			n.intermittent = m.Whole()+m.Incomplete == 0
 		}
-		units := m.MixedUnits(b.Match)
-		if units != nil {
+		if units := m.MixedUnits(b.Match); units != nil {
 			n.incomplete, n.coverage = max(n.reported, n.incomplete), 0
 			b.doubts.noteUnits(m.Name, units)
 		}
@@ -159,9 +158,6 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 		v.AbsentLabels = absent
 		if v.Other != nil {
 			v.Other.Folded = chosen.Folded
-		}
-		if units != nil {
-			b.withholdMixed(m, &v)
 		}
 		if b.Sort != nil && (chosen.Folded > 0 || chosen.Total.Short()) && !m.Kind.IsLate() {
 			b.doubts.folded = append(b.doubts.folded, m.Name)
@@ -274,7 +270,7 @@ func (b *builder) spread(m *summary.Metric, g *summary.Group, labels map[string]
 		out.Min, out.Max = math.NaN(), math.NaN()
 	}
 	for i, q := range b.Quantiles {
-		got := unknownQuantile(q)
+		got := api.Quantile{Q: q, Value: math.NaN(), RankError: 1, Low: math.Inf(-1), High: math.Inf(1)}
 		if !empty {
 			known := g.Quantile(q)
 			got.RankError, got.Low, got.High = known.RankError, known.Low, known.High

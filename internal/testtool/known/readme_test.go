@@ -38,23 +38,8 @@ func TestTheReadmeHasEachIssueThatGivesAWrongAnswerOrLosesData(t *testing.T) {
 }
 
 func TestTheManualListsExactlyTheIssuesThatHaveTests(t *testing.T) {
-	if listed, tested := titles(t, "docs/known-issues.md", "# Known issues", "# ", entry), testedBy(t, "Bug"); !maps.Equal(listed, tested) {
-		t.Errorf("docs/known-issues.md lists\n%s\n\nand tests show\n%s", lines(listed), lines(tested))
-	}
-}
-
-func TestTheManualStatesEachLimitThatHasATest(t *testing.T) {
-	listed := titles(t, "docs/limits.md", "# Limits", "# ", `\*\*(.+?)\.\*\*`)
-	for title := range testedBy(t, "Limit") {
-		if !listed[title] {
-			t.Errorf("docs/limits.md lacks %q", title)
-		}
-	}
-}
-
-// testedBy returns the titles that tests pass to a function of this package.
-func testedBy(t *testing.T, function string) map[string]bool {
-	tested, call := map[string]bool{}, regexp.MustCompile(`known\.`+function+`\(t, "(.+?)",`)
+	listed, tested := titles(t, "docs/known-issues.md", "# Known issues", "# ", entry), map[string]bool{}
+	call := regexp.MustCompile(`known\.(?:Bug|Race)\(t, "(.+?)",`)
 	testtool.Must(t, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && (path == "bin" || path == ".git") {
 			return fs.SkipDir
@@ -68,7 +53,9 @@ func testedBy(t *testing.T, function string) map[string]bool {
 		}
 		return err
 	}))
-	return tested
+	if !maps.Equal(listed, tested) {
+		t.Errorf("docs/known-issues.md lists\n%s\n\nand tests show\n%s", lines(listed), lines(tested))
+	}
 }
 
 func lines(titles map[string]bool) string {
