@@ -104,8 +104,27 @@ type Window struct {
 	MissingEpochs int `json:"missing_epochs"`
 	// Owed is how many node-epochs of the window's whole minutes are expected and have not come. The window grows if they do.
 	Owed int64 `json:"owed"`
+	// WaitingFor is set while the window is not final for want of some nodes. Owed is then above 0.
+	WaitingFor *Waiting `json:"waiting_for,omitempty"`
+	// WrittenOff is how many nodes were given up without having delivered some of the window's whole minutes.
+	WrittenOff int `json:"written_off"`
+	// Amended is how many dated writes, and writes of nodes that were not awaited, those minutes have, of any metric.
+	Amended int64 `json:"amended"`
 	// Unsettled is set if the settled view could not be read, and says why. The figures are then this node's live answers alone.
 	Unsettled string `json:"unsettled,omitempty"`
+}
+
+// Waiting says whom a window waits for.
+type Waiting struct {
+	// Count is how many nodes they are at least, and Nodes are the first few whose names could be had.
+	Count int       `json:"count"`
+	Nodes []Awaited `json:"nodes"`
+}
+
+// Awaited is a node that a window waits for, or without a name a whole region.
+type Awaited struct {
+	Name   string `json:"name,omitempty"`
+	Region string `json:"region"`
 }
 
 // Region says how much of a region an answer covers.

@@ -50,6 +50,15 @@ type Readings struct {
 	// At, in place of Epoch, dates all of a request's readings up to six days back.
 	// They then reach windows, and no epoch's answer. They may have no gauges.
 	At time.Time `json:"at,omitzero"`
+	// Late, with At, is for readings that have just missed their epoch. Their counters and distributions are then also in
+	// the open epoch's answer as Metrics.Late, so that running totals get them. Without At it has no effect.
+	Late *Late `json:"late,omitempty"`
+}
+
+// Late says from when to when late readings were made, so that they raise no rate of a later time. Each defaults to the request's At.
+type Late struct {
+	From time.Time `json:"from,omitzero"`
+	To   time.Time `json:"to,omitzero"`
 }
 
 // FirstTryHeader is "true" if a named request's readings have never been sent before.
@@ -97,6 +106,8 @@ type Receipt struct {
 	// Counted is false when the node knows that the write will reach no answer, and Reason then says why.
 	Counted bool   `json:"counted"`
 	Reason  string `json:"reason,omitempty"`
+	// Awaited is true if windows are known to wait for this node. Otherwise a counted write may reach a window that is final already.
+	Awaited bool `json:"awaited"`
 	// Logged is true if a counted write is in the agent's log, and so outlasts a crash of the agent.
 	Logged bool `json:"logged"`
 	// Saved is true if the write asked for a sync, and would now outlast a power cut too.

@@ -27,6 +27,8 @@ type Feeder struct {
 	// sequence is the last number that was used, once known is set.
 	sequence uint64
 	known    bool
+	// position is that of the last write that the agent is known to have.
+	position string
 	// inDoubt is set while the write with that number has a position, and may still be on its way.
 	inDoubt bool
 }
@@ -37,7 +39,7 @@ func (c *Client) NewFeeder(id string) *Feeder {
 }
 
 // Record is Client.RecordAll, repeated until the receipt is Counted, the readings are refused, or ctx ends.
-// If ctx ends they may or may not have been taken.
+// If ctx ends they may or may not have been taken. The feeder's position stays as it is.
 func (f *Feeder) Record(ctx context.Context, writes ...api.Readings) (api.Receipt, error) {
 	return f.RecordThrough(ctx, "", writes...)
 }
@@ -53,12 +55,15 @@ func (f *Feeder) RecordThrough(ctx context.Context, position string, writes ...a
 		}
 	}
 	f.sequence++
-	receipt, tries, err := f.repeat(ctx, api.Feeder{ID: f.id, Sequence: f.sequence, Position: position}, writes...)
+	// A program with a position may have lost it, and be reading its input again. Any other's readings are new.
+	receipt, tries, err := f.repeat(ctx, api.Feeder{ID: f.id, Sequence: f.sequence, Position: cmp.Or(position, f.position)}, position == "", writes...)
 	if receipt.Duplicate && (tries == 1 || f.isAnothers(receipt.Feeder, position)) {
 		f.known = false
 		return api.Receipt{}, fmt.Errorf("the readings were not taken, since another writer has used the feeder id %q", f.id)
 	}
-	f.inDoubt = err != nil && position != ""
+	if f.inDoubt = err != nil && position != ""; err == nil {
+		f.position = cmp.Or(position, f.position)
+	}
 	return receipt, err
 }
 
@@ -79,28 +84,27 @@ func (f *Feeder) Position(ctx context.Context) (string, error) {
 // ask returns the agent's position. If that lacks a write in doubt, a blank write uses up its number, so that it cannot be taken later.
 func (f *Feeder) ask(ctx context.Context) (position string, err error) {
 	for {
-		receipt, _, err := f.repeat(ctx, api.Feeder{ID: f.id})
+		receipt, _, err := f.repeat(ctx, api.Feeder{ID: f.id}, true)
 		if err != nil {
 			return "", err
 		}
 		latest := cmp.Or(receipt.Feeder, new(api.Feeder))
 		if !f.inDoubt || latest.Sequence >= f.sequence {
-			f.sequence, f.known, f.inDoubt = max(f.sequence, latest.Sequence), true, false
+			f.sequence, f.position, f.known, f.inDoubt = max(f.sequence, latest.Sequence), latest.Position, true, false
 			return latest.Position, nil
 		}
-		if _, _, err := f.repeat(ctx, api.Feeder{ID: f.id, Sequence: f.sequence, Position: latest.Position}); err != nil {
+		if _, _, err := f.repeat(ctx, api.Feeder{ID: f.id, Sequence: f.sequence, Position: latest.Position}, latest.Position == ""); err != nil {
 			return "", err
 		}
 		f.inDoubt = false // The next reply shows which of the two came first.
 	}
 }
 
-// repeat sends a request until it is counted or refused, or if it has no number until it is answered.
-func (f *Feeder) repeat(ctx context.Context, named api.Feeder, writes ...api.Readings) (_ api.Receipt, tries int, _ error) {
+// repeat sends a request until it is counted or refused, or if it has no number until it is answered. With isNew, its first try says that it is no retry.
+func (f *Feeder) repeat(ctx context.Context, named api.Feeder, isNew bool, writes ...api.Readings) (_ api.Receipt, tries int, _ error) {
 	writes = append(slices.Clip(writes), api.Readings{Feeder: &named})
 	for tries = 1; ; tries++ {
-		// A program that has lost its position may be reading its input again.
-		receipt, err := f.client.recordAll(ctx, writes, tries == 1 && named.Position == "")
+		receipt, err := f.client.recordAll(ctx, writes, tries == 1 && isNew)
 		switch {
 		case err == nil && !receipt.Counted && (named.Sequence > 0 || receipt.Feeder == nil):
 			err = errors.New(receipt.Reason)

@@ -116,3 +116,13 @@ func TestAFeederDoesNotTakeAnothersWriteForItsFirstTry(t *testing.T) {
 		t.Errorf("with %d of 5 orders taken, the receipt is %+v", l.orders, receipt)
 	}
 }
+
+func TestAWriteWithNoPositionKeepsTheLastOne(t *testing.T) {
+	var l ledger
+	feeder := l.feed(t, func(int, []api.Readings) int { return 0 })
+	_, first := feeder.RecordThrough(t.Context(), "7", orders(1))
+	_, second := feeder.Record(t.Context(), orders(1))
+	if position, err := feeder.Position(t.Context()); position != "7" || l.orders != 2 || errors.Join(first, second, err) != nil {
+		t.Errorf("%d orders, and the position is %q: %v", l.orders, position, errors.Join(first, second, err))
+	}
+}

@@ -34,6 +34,9 @@ func TestUnit(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if strings.Contains(string(unit), "ProcSubset=pid") {
+		t.Error("the unit hides the boot id, by which a node knows that its predecessor has ended")
+	}
 	// The check wants the program to exist.
 	path := filepath.Join(t.TempDir(), "peerstat.service")
 	if err := os.WriteFile(path, []byte(strings.ReplaceAll(string(unit), "/usr/bin/peerstat", "/bin/true")), 0o644); err != nil {

@@ -23,16 +23,20 @@ These decisions shape the rest.
 | [replacing-the-engine](replacing-the-engine.md) | Why was the engine replaced, and what did that gain and cost? |
 | [dense-days](dense-days.md) | How do real agents compare with earlier commits? |
 | [the-disk-at-the-close](the-disk-at-the-close.md) | Why do agents that share a host wait longer since they keep a log? |
+| [a-cheaper-epoch](a-cheaper-epoch.md) | What wakes an agent in a calm epoch, what does it sync, and which of those can go? |
 | [parents-and-rolls](parents-and-rolls.md) | Should a node send to one parent or to several? |
 | [how-rolls-travel](how-rolls-travel.md) | How does a part say who is in it, in few bytes? |
 | [one-allowance](one-allowance.md) | How much may a node send when things go wrong? |
+| [constant-work](constant-work.md) | Why did a crowded fleet stay overloaded, and what bounds its work? |
 | [the-busiest-node-on-rolls](the-busiest-node-on-rolls.md) | Can the busiest node be held to 100 KB, and why did latecomers take so long? |
 | [stars-and-slow-paths](stars-and-slow-paths.md) | Why did stars, gateways and slow chains lose epochs? |
 | [the-mass-stall](the-mass-stall.md) | Who needs which rolls, and why did a stall of 100,000 nodes end short? |
 | [the-first-answer](the-first-answer.md) | How soon can an answer count every prompt node, and where did the time go? |
 | [thousands-of-sites](thousands-of-sites.md) | How does a fleet have more regions than a node can know, and what still grows with them? |
+| [where-the-time-goes](where-the-time-goes.md) | In which phase do 20,000 and 200,000 real agents wait, and why are the last ones last? |
 | [the-full-size](the-full-size.md) | What grew faster than the fleet on the way to 200,000 nodes? |
 | [format-4](format-4.md) | How can the datagram format grow without splitting a fleet again? |
+| [format-5](format-5.md) | What goes into format 5, and how is a fleet upgraded to it? |
 | [narrow-links-on-rolls](narrow-links-on-rolls.md) | How does a large headline cross narrow links? |
 
 ## The settled view
@@ -43,12 +47,15 @@ These decisions shape the rest.
 | [settled-windows](settled-windows.md) | How does a window know what it lacks, and when is it final? |
 | [final-from-evidence](final-from-evidence.md) | Why do only the processes' rows make a minute final? |
 | [a-name-with-two-processes](a-name-with-two-processes.md) | Who is owed when a name is reused, and its first process may only be cut off? |
+| [whom-a-window-waits-for](whom-a-window-waits-for.md) | When does the wait for a silent node end, and how does a window name it? |
 | [owed-by-name](owed-by-name.md) | How does a window know that no node is missing, with no list of them? |
 | [one-way-to-stop](one-way-to-stop.md) | Which of a stop's hand-overs does the log make needless, and what should a stop wait for? |
 | [last-copies](last-copies.md) | When may a node give up its copy of a row? |
 | [letting-go-of-a-row](letting-go-of-a-row.md) | What one rule says that a row is safe, for the log, a stop and expiry alike? |
 | [where-a-sites-rows-are-kept](where-a-sites-rows-are-kept.md) | How do a small site's rows outlast the site? |
 | [answers-as-rows](answers-as-rows.md) | How much of the old history could rows replace? |
+| [what-a-full-store-evicts](what-a-full-store-evicts.md) | Which rows go when a store reaches its ceiling? |
+| [sums-of-dated-writes](sums-of-dated-writes.md) | How does a dated write reach a minute whose rows are lost, and what does it cost? |
 | [row-store](row-store.md) | Which library should keep settlement's rows on disk? |
 | [settling-on-busy-hosts](settling-on-busy-hosts.md) | How fast may a strained node send its rows, and what should a read of them move? |
 
@@ -59,6 +66,8 @@ These decisions shape the rest.
 | [elastic-fleet](elastic-fleet.md) | How do readings survive a stop, and how does `expected` follow a scale-in? |
 | [a-part-is-not-the-whole](a-part-is-not-the-whole.md) | How does a fleet notice that it has shrunk, or that it is only a part? |
 | [cold-starts](cold-starts.md) | How do three seeds welcome a whole fleet? |
+| [cheap-joining](cheap-joining.md) | Why did joining take 430 datagrams, and which of them are needed? |
+| [heard-but-not-counted](heard-but-not-counted.md) | How does a fleet know of nodes that no total has had? |
 | [the-roster](the-roster.md) | Why does the fleet keep names and derive `expected`, and how is that affordable? |
 | [reports-that-disagree](reports-that-disagree.md) | Which copy of the names does a maker believe, and when was that wrong? |
 | [what-no-design-can-tell](what-no-design-can-tell.md) | Which faults can no design close, and what is the safe default of each? |
@@ -100,6 +109,7 @@ These decisions shape the rest.
 | [short-replies](short-replies.md) | Which replies passed for whole, when should a page hold, and what does reading cost? |
 | [retries-on-another-disk](retries-on-another-disk.md) | How does an agent on an empty or old disk know a retry? |
 | [one-follower-many-metrics](one-follower-many-metrics.md) | How does one log feed many metrics, also from inside the agent? |
+| [log-formats](log-formats.md) | How are the lines that servers, syslog and container runtimes write taken apart? |
 | [following-a-log](following-a-log.md) | How is a log followed through rotations? |
 | [which-bytes-are-unread](which-bytes-are-unread.md) | How does a follower tell what it has read, whatever the files are called now? |
 | [statsd-weights-and-signs](statsd-weights-and-signs.md), [statsd-at-a-million-lines](statsd-at-a-million-lines.md) | What do StatsD's rates and signs mean, and how is it read fast? |
@@ -132,6 +142,8 @@ These decisions shape the rest.
 | [scripted-faults](scripted-faults.md) | What do random schedules miss? |
 | [keyed-loss](keyed-loss.md) | How can a change add datagrams without redrawing every loss, and what do pinned seeds guard? |
 | [quick-tests](quick-tests.md) | Which tests run in five minutes, and why is there one launcher? |
+| [stalled-tests](stalled-tests.md) | How do tests of real agents bear a stall, and which can still fail by chance? |
+| [ci-side-by-side](ci-side-by-side.md) | Where does CI's time go, and which checks get cores of their own? |
 | [black-box-audit](black-box-audit.md) | Do the promises hold when checked from outside? |
 
 ## Earlier engines

@@ -1,5 +1,7 @@
 # Cold starts
 
+[Cheap joining](cheap-joining.md) has since moved the referrals into the welcome.
+
 **The problem.** Three seeds could not welcome 200,000 nodes: [each tried to send 350 MB](the-full-size.md) in the first epoch. Every node said hello to every seed, swapped a full list of contacts with each, and did so again at every restart.
 
 `go test ./lab/faults -run - -bench ColdStarts` gave these figures, in 40 regions at 10% loss. Each is of one run.

@@ -22,6 +22,9 @@ const (
 	fewRequests = 64
 )
 
+// errForgotten is the fate of readings whose retry was refused, though the agent has had their number.
+var errForgotten = errors.New("the agent cannot tell any more whether it has taken them")
+
 // sender delivers batches in order. It numbers its requests, so that it can repeat each until the agent has it.
 type sender struct {
 	agent            *client.Client
@@ -115,14 +118,13 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 		}
 		before := s.taken
 		switch err := s.send(ctx, b, append(live, s.unfinished(r.metric)), late); {
-		case s.taken > before:
+		case err == nil && s.taken > before:
 			s.promised = include(s.promised, r.metric)
 		case err == nil: // A gauge that has missed its epoch is not sent.
 		case ctx.Err() != nil:
 			return err
 		default:
-			b.short = include(b.short, r.metric)
-			s.losses.report(lossOf(r.metric, err))
+			s.lose(b, r.metric, err)
 		}
 	}
 	epoch := s.calendar.epochAt(dateOf(b))
@@ -149,6 +151,11 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 	return nil
 }
 
+func (s *sender) lose(b *batch, m *metric, cause error) {
+	b.short = include(b.short, m)
+	s.losses.report(lossOf(m, cause))
+}
+
 // sendJoined sends the first of a batch's requests as one, and returns how many were taken. With one request for each metric, a large
 // batch would miss its epoch. And the agent syncs its disk for each dated request, so a backlog could grow faster than it is sent.
 // A refusal flags all of a request's metrics, so new ones are joined only in a large batch, if their names are good, and not after a refusal.
@@ -172,7 +179,13 @@ func (s *sender) sendJoined(ctx context.Context, b *batch, requests []request) (
 		return 0
 	}
 	before := s.taken
-	if s.send(ctx, b, append(live, s.unfinished(requests[n-1].metric)), late) != nil {
+	switch err := s.send(ctx, b, append(live, s.unfinished(requests[n-1].metric)), late); {
+	case errors.Is(err, errForgotten): // To send them one by one could count them twice.
+		for _, r := range requests[:n] {
+			s.lose(b, r.metric, err)
+		}
+		return n
+	case err != nil:
 		s.refused = b
 		return 0
 	}
@@ -235,9 +248,10 @@ func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) 
 	}
 	number := &api.Feeder{ID: s.id, Sequence: s.taken + 1}
 	var err error
-	missed := s.hasMissed(b)
+	missed, tries := s.hasMissed(b), 0
 	if !missed {
 		err = s.repeat(ctx, func() []api.Readings {
+			tries++
 			return append(slices.Clip(live), api.Readings{Feeder: number, Epoch: new(s.calendar.epochAt(dateOf(b)))})
 		})
 	}
@@ -245,12 +259,37 @@ func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) 
 		if s.shortUntil = b.to; len(late) == 0 {
 			return nil
 		}
-		err = s.repeat(ctx, func() []api.Readings { return append(slices.Clip(late), api.Readings{Feeder: number, At: dateOf(b)}) })
+		err = s.repeat(ctx, func() []api.Readings {
+			tries++
+			return append(slices.Clip(late), api.Readings{Feeder: number, At: dateOf(b)})
+		})
 	}
-	if err == nil {
+	if tries > 1 && statusOf(err) == http.StatusBadRequest && s.isUsed(ctx, number.Sequence) {
+		err = errForgotten
+	}
+	if err == nil || errors.Is(err, errForgotten) {
 		s.taken++
 	}
 	return err
+}
+
+// isUsed asks the agent whether it has had a number. That tells the refusal of a retry from one of its content.
+func (s *sender) isUsed(ctx context.Context, number uint64) bool {
+	for ctx.Err() == nil {
+		receipt, err := s.agent.RecordAll(ctx, []api.Readings{{Feeder: &api.Feeder{ID: s.id}}})
+		if receipt.Feeder != nil || statusOf(err) == http.StatusBadRequest {
+			return receipt.Feeder != nil && receipt.Feeder.Sequence >= number
+		}
+		pause(ctx)
+	}
+	return false
+}
+
+func pause(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(retryEvery):
+	}
 }
 
 // repeat sends a request until it is counted, its content or epoch is refused, or ctx ends.
@@ -274,10 +313,8 @@ func (s *sender) repeat(ctx context.Context, writes func() []api.Readings) error
 		case ctx.Err() == nil:
 			s.absences.report(fmt.Errorf("readings are being kept until the agent takes them: %w", err))
 		}
-		select {
-		case <-ctx.Done():
+		if pause(ctx); ctx.Err() != nil {
 			return err
-		case <-time.After(retryEvery):
 		}
 	}
 }

@@ -1,13 +1,19 @@
 package recorder
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"peerstat/api"
+	"peerstat/client"
 	"peerstat/internal/base/naming"
 	"peerstat/internal/testtool"
 )
@@ -88,6 +94,52 @@ func TestASeriesWithTooManyLabelsIsJoinedToNoOtherMetric(t *testing.T) {
 	for from, want := range map[int]int{0: 10, 10: 0, 11: 19, 30: 0} {
 		if got := s.sendJoined(t.Context(), b, b.requests[from:]); got != want {
 			t.Errorf("from request %d on, %d are joined, want %d", from, got, want)
+		}
+	}
+}
+
+// The agent takes a request, and crashes before it replies. After damage to its log it cannot tell whether it has that number.
+func TestARecorderGoesOnAfterItsNumberIsForgotten(t *testing.T) {
+	for _, metrics := range [][]string{{"a"}, {"a", "b"}} {
+		agent, forgotten := &sink{totals: map[string]uint64{}, short: map[string]bool{}}, uint64(0)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			var writes []api.Readings
+			_ = json.Unmarshal(body, &writes)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			switch named := writes[len(writes)-1].Feeder; {
+			case named == nil || named.Sequence > forgotten && named.Sequence != 3:
+				agent.ServeHTTP(w, r)
+			case named.Sequence == 0:
+				_ = json.NewEncoder(w).Encode(api.Receipt{Counted: true, Feeder: &api.Feeder{Sequence: forgotten}})
+			case forgotten == 0:
+				forgotten = named.Sequence
+				agent.ServeHTTP(httptest.NewRecorder(), r)
+				w.WriteHeader(http.StatusBadGateway)
+			default:
+				w.WriteHeader(http.StatusBadRequest)
+				_ = json.NewEncoder(w).Encode(api.Error{Message: "that number is forgotten"})
+			}
+		}))
+		t.Cleanup(server.Close)
+		c, err := client.New(client.Config{Address: server.URL})
+		testtool.Must(t, err)
+		s, want := newSender(c, Config{OnError: func(error) {}}), map[string]uint64{}
+		s.taken = 2
+		s.calendar.learn(time.Now().Unix() / 10)
+		for _, name := range metrics {
+			s.promised, want[name+"map[]"] = append(s.promised, &metric{name: name, kind: counter}), 2
+		}
+		for range 2 {
+			then := time.Now().Add(-time.Hour)
+			b := &batch{from: then, to: then}
+			for _, m := range s.promised {
+				b.put(m, write{count: 1})
+			}
+			testtool.Must(t, s.deliver(t.Context(), b))
+		}
+		if agent.mustHave(t, want); !agent.short["a"] {
+			t.Errorf("of %v, only %v are flagged", metrics, agent.short)
 		}
 	}
 }

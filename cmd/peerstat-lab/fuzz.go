@@ -26,6 +26,7 @@ var modes = map[string]func(seed uint64) *scenario.Scenario{
 	"slow": scenario.Slowed, "stops": scenario.Stops, "restarts": scenario.Restarts, "settling": scenario.Settling,
 	"nat": scenario.BehindNAT, "settling-nat": scenario.SettlingBehindNAT, "settling-restarts": scenario.SettlingRestarts,
 	"settling-dated":  scenario.SettlingDated,
+	"settling-ageing": scenario.SettlingAgeing,
 	"settling-labels": scenario.SettlingLabels,
 	"sets":            scenario.WithSets(scenario.Random), "settling-sets": scenario.WithSets(scenario.Settling),
 }

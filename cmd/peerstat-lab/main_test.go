@@ -30,6 +30,19 @@ func TestBenchPrintsItsOwnCommandFirstAndTheFiguresLast(t *testing.T) {
 	}
 }
 
+func TestTheDaysOfOverloadSayWhatTheyRunAndWhatNodesSend(t *testing.T) {
+	for day, want := range map[string]string{
+		"cold":    "--cost 800µs --spike 1 --slow 1 --per-core 125 --batch=true --cold=true",
+		"unequal": "--cost 600µs --spike 1 --slow 2 --per-core 100 --batch=true --cold=true",
+		"queue":   "--capacity 600",
+	} {
+		code, out, errs := execute("bench --nodes 20 --epochs 1 --seed 1 --day " + day)
+		if code != 0 || !strings.Contains(out, want) || !regexp.MustCompile(`\nepoch +all .* offer`).MatchString(out) {
+			t.Errorf("%s: exit %d:\n%s%s", day, code, out, errs)
+		}
+	}
+}
+
 func TestStarvedDayNamesTheShortEpochsAndExcusesThem(t *testing.T) {
 	// For ten seconds the whole fleet handles two events.
 	const starved = "bench --day starved --nodes 12 --per-core 12 --cost 5ms --spike 1000 --series-per-node 1 --seed 1"

@@ -40,7 +40,7 @@ func TestANATChangesEverySourcePort(t *testing.T) {
 		p := n.add("--advertise", front.LocalAddr().String(), "--join", fronts[0].LocalAddr().String())
 		go forward(front, p.bind)
 	}
-	n.settle().check(n.feed())
+	n.settle().check(unstalled(func() int64 { return n.feed() }))
 }
 
 func TestAnUnreachableNodeSaysSoAndSpoilsNothing(t *testing.T) {

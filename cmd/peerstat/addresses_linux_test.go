@@ -124,11 +124,10 @@ func TestHostsOfBothFamiliesJoinThoseOfEither(t *testing.T) {
 	n.wantRoutesOnAll()
 }
 
-// wantRoutesOnAll requires every node to read an epoch's labelled series whole.
-func (n *network) wantRoutesOnAll() {
+// wantRoutesOnAll requires every node to read an epoch's labelled series whole. It returns the sum of all that it wrote.
+func (n *network) wantRoutesOnAll() (hits int) {
 	n.t.Helper()
-	n.feedFewRoutes()
-	epoch := n.feedFewRoutes()
+	epoch, hits := n.feedFewRoutes(2)
 	size := len(n.nodes)
 	for i, p := range n.nodes {
 		c := p.final(epoch, "&by=route&metric=hits").Counters["hits"]
@@ -137,24 +136,29 @@ func (n *network) wantRoutesOnAll() {
 			n.t.Errorf("node %d reads %d groups with a sum of %v", i, len(c.Groups), c.Sum)
 		}
 	}
+	return hits
 }
 
 // fewRoutes are too many for the headline.
 const fewRoutes = 500
 
-func (n *network) feedFewRoutes() int64 {
+// feedFewRoutes writes to every node in so many epochs in a row. It returns the last, and the sum of all writes that were taken.
+func (n *network) feedFewRoutes(epochs int) (last int64, hits int) {
 	n.t.Helper()
-	epoch := nextEpoch()
-	for i, p := range n.nodes {
-		var writes []string
-		for r := range fewRoutes {
-			writes = append(writes, fmt.Sprintf(`{"epoch":%d,"labels":{"route":"/%x/%060d"},"counters":{"hits":%d}}`, epoch, r*7919, r, i+1))
+	last = testtool.InEpochs(n.t, time.Second, epochs, func(_ int, epoch int64) {
+		for i, p := range n.nodes {
+			var writes []string
+			for r := range fewRoutes {
+				writes = append(writes, fmt.Sprintf(`{"epoch":%d,"labels":{"route":"/%x/%060d"},"counters":{"hits":%d}}`, epoch, r*7919, r, i+1))
+			}
+			if code, text := p.do("POST", "/v1/readings", "["+strings.Join(writes, ",")+"]"); code == 200 {
+				hits += fewRoutes * (i + 1)
+			} else if code != 409 || !isOver(epoch) {
+				n.t.Fatalf("writing to epoch %d: %d %s", epoch, code, text)
+			}
 		}
-		if code, text := p.do("POST", "/v1/readings", "["+strings.Join(writes, ",")+"]"); code != 200 {
-			n.t.Fatalf("writing to epoch %d: %d %s", epoch, code, text)
-		}
-	}
-	return epoch
+	})
+	return last, hits
 }
 
 func TestWhereLargeDatagramsVanishTotalsAreWholeAndTheCauseIsNamed(t *testing.T) {
@@ -166,7 +170,7 @@ func TestWhereLargeDatagramsVanishTotalsAreWholeAndTheCauseIsNamed(t *testing.T)
 		(&host{t: t, pid: os.Getpid()}).sh("ip link set %s mtu 1100", h.port())
 	}
 	eventually(t, "a node names the cause", func() bool {
-		n.feedFewRoutes()
+		n.feedFewRoutes(1)
 		return slices.ContainsFunc(n.nodes, func(p *process) bool { return p.has("mtu") && strings.Contains(p.Text(), "1024 bytes") })
 	})
 	n.wantRoutesOnAll()

@@ -101,42 +101,61 @@ func (p *process) hour(metric string, settled bool) (count uint64, lacks int64) 
 	return count, a.Epoch - int64(a.Window.Epochs-a.Window.MissingEpochs)
 }
 
-// Each batch covers three epochs, so most of its growth waits in the agent.
+const batches, interval = 4, 3 * time.Second
+
+// takeBatches returns a new agent once it has counted four batches. Each covers three epochs, so most of its growth waits in the agent.
+func takeBatches(t testing.TB, isDelta bool) *process {
+	const readings = batches * batchPoints * filledBuckets * 30
+	p := newNetwork(t, 1).settle().nodes[0]
+	_, lacked := p.hour("latency", false)
+	start := time.Now()
+	for i := range time.Duration(batches) {
+		from, to := start.Add(i*interval), start.Add((i+1)*interval)
+		body := exponentialBatch(t, metricspb.AggregationTemporality_AGGREGATION_TEMPORALITY_CUMULATIVE, start, to, 30*uint64(i+1))
+		if isDelta {
+			body = exponentialBatch(t, metricspb.AggregationTemporality_AGGREGATION_TEMPORALITY_DELTA, from, to, 30)
+		}
+		time.Sleep(time.Until(to))
+		p.export(body)
+	}
+	testtool.Within(t, starvedPatience, func() (bool, string) {
+		time.Sleep(time.Second)
+		count, lacks := p.hour("latency", false)
+		if count < readings && lacks > lacked { // A starved node misses live answers, and only the settled view heals.
+			count, _ = p.hour("latency", true)
+		}
+		if count > readings {
+			t.Fatalf("%d readings of %d are counted", count, readings)
+		}
+		return count == readings, fmt.Sprintf("%d readings of %d are counted", count, readings)
+	})
+	return p
+}
+
+var temporalities = map[string]bool{"cumulative": false, "delta": true}
+
 func TestBatchesOfExponentialHistogramsExhaustNothing(t *testing.T) {
 	testtool.Long(t)
-	const batches, interval = 4, 3 * time.Second
-	const readings = batches * batchPoints * filledBuckets * 30
-	for name, isDelta := range map[string]bool{"cumulative": false, "delta": true} {
+	for name, isDelta := range temporalities {
 		t.Run(name, func(t *testing.T) { // not in parallel, since it is busy
-			p := newNetwork(t, 1).settle().nodes[0]
-			_, lacked := p.hour("latency", false)
-			start := time.Now()
-			for i := range time.Duration(batches) {
-				from, to := start.Add(i*interval), start.Add((i+1)*interval)
-				body := exponentialBatch(t, metricspb.AggregationTemporality_AGGREGATION_TEMPORALITY_CUMULATIVE, start, to, 30*uint64(i+1))
-				if isDelta {
-					body = exponentialBatch(t, metricspb.AggregationTemporality_AGGREGATION_TEMPORALITY_DELTA, from, to, 30)
-				}
-				time.Sleep(time.Until(to))
-				p.export(body)
-			}
-			testtool.Within(t, starvedPatience, func() (bool, string) {
-				time.Sleep(time.Second)
-				count, lacks := p.hour("latency", false)
-				if count < readings && lacks > lacked { // A starved node misses live answers, and only the settled view heals.
-					count, _ = p.hour("latency", true)
-				}
-				if count > readings {
-					t.Fatalf("%d readings of %d are counted", count, readings)
-				}
-				return count == readings, fmt.Sprintf("%d readings of %d are counted", count, readings)
-			})
-			peak, cpu := p.peakMB(), p.cpu()
-			t.Logf("the peak is %.0f MB, after %v of CPU", peak, cpu)
+			p := takeBatches(t, isDelta)
+			p.wantWithinCeiling()
 			// On a core of its own, it would have counted all within 20 s of the last batch.
-			if (peak > memoryCeiling || cpu > batches*interval+20*time.Second) && !raceDetector() {
-				t.Errorf("the agent took %.0f MB, and %v of CPU", peak, cpu)
+			if cpu := p.cpu(); cpu > batches*interval+20*time.Second && !raceDetector() {
+				t.Errorf("the agent took %v of CPU", cpu)
 			}
+		})
+	}
+}
+
+// BenchmarkBatchesOfExponentialHistograms reports the agent's costs, which double on a busy machine. Run it with -benchtime 1x.
+func BenchmarkBatchesOfExponentialHistograms(b *testing.B) {
+	for name, isDelta := range temporalities {
+		b.Run(name, func(b *testing.B) {
+			p := takeBatches(b, isDelta)
+			b.ReportMetric(p.cpu().Seconds(), "cpu-s")
+			b.ReportMetric(p.peakMB(), "peak-MB")
+			b.ReportMetric(0, "ns/op")
 		})
 	}
 }

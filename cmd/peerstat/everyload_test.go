@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 // paddedCounter has three labels of 70 bytes, each with a new value in every series.
@@ -120,11 +119,11 @@ func bearEveryLoad(t testing.TB, nodes int, epoch time.Duration, epochs int) flo
 
 func TestEveryLoadAtOnceExhaustsNothing(t *testing.T) {
 	testtool.Long(t)
-	known.Race(t, "Floods of series can take an agent past 128 MB", `the agent took \d+ MB`, func(t *testing.T) {
-		if peak := bearEveryLoad(t, 1, 2*time.Second, 4); peak > memoryCeiling && !raceDetector() { // not in parallel, since it is busy
-			t.Errorf("the agent took %.0f MB", peak)
-		}
-	})
+	peak := bearEveryLoad(t, 1, 2*time.Second, 4) // not in parallel, since it is busy
+	t.Logf("the peak is %.0f MB", peak)
+	if peak > floodCeiling && !raceDetector() {
+		t.Errorf("the agent took %.0f MB", peak)
+	}
 }
 
 // BenchmarkEveryLoadAtOnce runs for ten minutes. Run it with -benchtime 1x.

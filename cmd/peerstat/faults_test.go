@@ -78,9 +78,7 @@ func TestStalledWatchersDelayNothing(t *testing.T) {
 	events := p.watch("")
 	var epochs []int64
 	for range 6 { // each event is 2 MB, which soon fills the sockets' buffers
-		epoch := n.feed()
-		p.write(epoch, `"gauges":{`+strings.Join(gauges, ",")+"}")
-		epochs = append(epochs, epoch)
+		epochs = append(epochs, n.feed(func(epoch int64) { p.write(epoch, `"gauges":{`+strings.Join(gauges, ",")+"}") }))
 	}
 	n.check(epochs...)
 	for _, epoch := range epochs {
@@ -143,24 +141,26 @@ func TestSIGTERMHandsOverTheClosedEpochAndTheNodeComesBack(t *testing.T) {
 
 func TestAFrozenProcessWakesWithNothingStale(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 3).settle()
-	p := n.nodes[2]
-	frozen := nextEpoch()
-	p.write(frozen, `"counters":{"stale":1}`)
-	p.Pause(t)
-	time.Sleep(time.Until(time.Unix(frozen+4, 5e8)))
-	p.Signal(t, syscall.SIGCONT)
-	if a := get[api.Answer](p, "/v1/answer"); a.Epoch < frozen+2 {
-		t.Errorf("on waking in epoch %d it serves %+v", frozen+4, a)
-	}
-	n.settle().check(n.feed())
-	for _, node := range n.nodes {
-		for _, a := range get[api.History](node, "/v1/history?after=%d", frozen).Answers {
-			if _, leaked := a.Counters["stale"]; leaked {
-				t.Errorf("a reading of epoch %d is in %+v", frozen, a)
+	testtool.Timed(t, func(t *testing.T, attempt *testtool.Attempt) {
+		n := newNetwork(t, 3).settle()
+		p := n.nodes[2]
+		frozen := inOneEpoch(t, func(epoch int64) { p.write(epoch, `"counters":{"stale":1}`) })
+		p.Pause(t)
+		attempt.Before(time.Unix(frozen+1, 0))
+		time.Sleep(time.Until(time.Unix(frozen+4, 5e8)))
+		p.Signal(t, syscall.SIGCONT)
+		if a := get[api.Answer](p, "/v1/answer"); a.Epoch < frozen+2 {
+			t.Errorf("on waking in epoch %d it serves %+v", frozen+4, a)
+		}
+		n.settle().check(n.feed())
+		for _, node := range n.nodes {
+			for _, a := range get[api.History](node, "/v1/history?after=%d", frozen).Answers {
+				if _, leaked := a.Counters["stale"]; leaked {
+					t.Errorf("a reading of epoch %d is in %+v", frozen, a)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestLeaveAndForgetLowerWhatIsExpected(t *testing.T) {

@@ -133,12 +133,18 @@ func (p *process) saysOnce(problem string) {
 }
 
 // diskFields are what a receipt says of the log. Some tests have a bad disk, or a release that has no log.
-var diskFields = regexp.MustCompile(`,"logged":(true|false,"disk":"[^"]+")`)
+var diskFields = regexp.MustCompile(`,"awaited":(true|false),"logged":(true|false,"disk":"[^"]+")`)
 
-// write posts readings for an epoch that must be open.
+// isOver reports whether an epoch has closed, so that a step of inOneEpoch will be repeated.
+func isOver(epoch int64) bool { return time.Now().Unix() > epoch }
+
+// write posts readings in a step of inOneEpoch. The agent may refuse them only if the epoch is over.
 func (p *process) write(epoch int64, fields string) {
 	p.t.Helper()
 	code, text := p.do("POST", "/v1/readings", fmt.Sprintf(`{"epoch":%d,%s}`, epoch, fields))
+	if code == http.StatusConflict && isOver(epoch) {
+		return
+	}
 	if want := fmt.Sprintf(`{"epoch":%d,"counted":true}`+"\n", epoch); code != 200 || diskFields.ReplaceAllString(p.withoutBoot(fields, text), "") != want {
 		p.t.Fatalf("writing to epoch %d: %d %s", epoch, code, text)
 	}
@@ -157,10 +163,14 @@ func (p *process) withoutBoot(write, receipt string) string {
 	return before + regexp.MustCompile(`^,"left_out":\d+`).ReplaceAllString(after, "")
 }
 
+func awaitDeadline(epoch int64) {
+	time.Sleep(time.Until(time.Unix(epoch+1, 0).Add(1500 * time.Millisecond)))
+}
+
 // final returns an epoch's answer after its deadline.
 func (p *process) final(epoch int64, query string) (a api.Answer) {
 	p.t.Helper()
-	time.Sleep(time.Until(time.Unix(epoch+1, 0).Add(1500 * time.Millisecond)))
+	awaitDeadline(epoch)
 	eventually(p.t, "the answer is final", func() bool {
 		a = get[api.Answer](p, "/v1/answer?epoch=%d%s", epoch, query)
 		return a.Final
@@ -217,19 +227,44 @@ func (n *network) settle() *network {
 	return n
 }
 
-// nextEpoch sleeps until an epoch has just opened.
-func nextEpoch() int64 {
-	epoch := time.Now().Unix() + 1
-	time.Sleep(time.Until(time.Unix(epoch, 0).Add(20 * time.Millisecond)))
-	return epoch
+// nextEpoch sleeps until an epoch has just opened. It may be over by the next request, so write with record or inOneEpoch.
+func nextEpoch() int64 { return testtool.NextEpoch(time.Second, 20*time.Millisecond) }
+
+// inOneEpoch runs step early in an epoch, and again if it ends after that. It returns the epoch.
+func inOneEpoch(t testing.TB, step func(epoch int64)) int64 {
+	t.Helper()
+	return testtool.InEpochs(t, time.Second, 1, func(_ int, epoch int64) { step(epoch) })
 }
 
-// feed writes to every node in the next epoch. The counter's sum spells out who is counted, how often, and in which epoch.
-func (n *network) feed() int64 {
+// feed writes to every node in one epoch, and makes any other steps in it too.
+// The counter's sum spells out who is counted, how often, and in which epoch.
+func (n *network) feed(more ...func(epoch int64)) int64 {
 	n.t.Helper()
-	epoch := nextEpoch()
-	for i, p := range n.nodes {
-		p.write(epoch, fmt.Sprintf(`"gauges":{"g":%d},"counters":{"c":%d}`, i+1, epoch<<(2*i)))
+	return inOneEpoch(n.t, func(epoch int64) {
+		for i, p := range n.nodes {
+			p.write(epoch, fmt.Sprintf(`"gauges":{"g":%d},"counters":{"c":%d}`, i+1, epoch<<(2*i)))
+		}
+		for _, step := range more {
+			step(epoch)
+		}
+		// Only a stall of the test itself excuses a second attempt.
+		if isOver(epoch) && testtool.Stalled(time.Unix(epoch, 0)) == 0 {
+			n.t.Errorf("the writes to epoch %d outlasted it", epoch)
+		}
+	})
+}
+
+// unstalled repeats a step until the test's process has run from two epochs before the step's epoch until its deadline, and returns that epoch.
+// It is for networks whose datagrams pass through the test, and to which a stall is an outage.
+func unstalled(step func() int64) (epoch int64) {
+	for range 8 {
+		for end := time.Now().Add(patience); testtool.Stalled(time.Now().Add(-2*time.Second)) > 0 && time.Now().Before(end); {
+			time.Sleep(100 * time.Millisecond)
+		}
+		epoch = step()
+		if awaitDeadline(epoch); testtool.Stalled(time.Unix(epoch-2, 0)) == 0 {
+			break
+		}
 	}
 	return epoch
 }

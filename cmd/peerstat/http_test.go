@@ -41,11 +41,12 @@ func (p *process) watch(query string) iter.Seq[api.Answer] {
 func TestExtremeFiguresSurviveJSON(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 3).settle()
-	epoch := nextEpoch()
-	for _, p := range n.nodes {
-		p.write(epoch, `"gauges":{"x":1.7e308},"counters":{"x":9223372036854775807}`)
-	}
-	n.nodes[0].write(epoch, `"distributions":{"x":[1,2]},"weighted":{"x":[{"value":100,"weight":1e6}]}`)
+	epoch := inOneEpoch(t, func(epoch int64) {
+		for _, p := range n.nodes {
+			p.write(epoch, `"gauges":{"x":1.7e308},"counters":{"x":9223372036854775807}`)
+		}
+		n.nodes[0].write(epoch, `"distributions":{"x":[1,2]},"weighted":{"x":[{"value":100,"weight":1e6}]}`)
+	})
 	a := n.nodes[1].final(epoch, "&q=0,0.5")
 	if g := a.Gauges["x"]; g.Sum != nil || g.Mean != 1.7e308 || g.Quantiles[1].Value != 1.7e308 || g.Coverage != 1 {
 		t.Errorf("the gauge is %+v", g)
@@ -81,11 +82,16 @@ func TestARefusedWriteTakesNothing(t *testing.T) {
 		{good + `"epoch":5}`, 409, "not open"},
 		{good + `"gauges":{}}` + strings.Repeat(" ", api.MaxBody), 413, "4 MiB"},
 	}
-	epoch := nextEpoch()
-	p.write(epoch, `"counters":{"c":1}`)
-	for _, c := range cases {
-		if code, text := p.do("POST", "/v1/readings", c.body); code != c.code || !strings.Contains(text, c.cause) {
-			t.Errorf("%.80s: got %d %s, want %d and %q", c.body, code, text, c.code, c.cause)
+	codes, texts := make([]int, len(cases)), make([]string, len(cases))
+	epoch := inOneEpoch(t, func(epoch int64) {
+		p.write(epoch, `"counters":{"c":1}`)
+		for i, c := range cases {
+			codes[i], texts[i] = p.do("POST", "/v1/readings", c.body)
+		}
+	})
+	for i, c := range cases {
+		if codes[i] != c.code || !strings.Contains(texts[i], c.cause) {
+			t.Errorf("%.80s: got %d %s, want %d and %q", c.body, codes[i], texts[i], c.code, c.cause)
 		}
 	}
 	unsized, err := p.client.Post(p.url+"/v1/readings", "", io.MultiReader(strings.NewReader(cases[len(cases)-1].body)))
@@ -138,40 +144,42 @@ func TestReadinessAndSittingOut(t *testing.T) {
 
 func TestWaitAfterCoverageAndHistory(t *testing.T) {
 	t.Parallel()
-	n := newNetwork(t, 2).settle()
-	p := n.nodes[0]
-	epoch := n.feed()
-	p.write(epoch, `"gauges":{"half":1}`)
-	if a := get[api.Answer](p, "/v1/answer?epoch=%d&wait=10s", epoch); a.Counted == 0 || a.Final {
-		t.Errorf("wait gave %+v", a)
-	}
-	if a := get[api.Answer](p, "/v1/answer?after=%d", epoch+1); a.Counted == 0 || a.Epoch <= epoch+1 {
-		t.Errorf("after=%d gave %+v", epoch+1, a)
-	}
-	if a := get[api.Answer](p, "/v1/answer?min_coverage=0.1"); a.Status != api.NotConverged {
-		t.Errorf("with every feeder dead, min_coverage gave %+v", a)
-	}
-	first := p.final(epoch, "")
-	for query, passes := range map[string]bool{
-		"0.5": true, "0.51": false, "1&metric=g&metric=c": true, "1&metric=g,c": true, "1&metric=half": false, "0.1&metric=absent": false,
-	} {
-		code, text := p.do("GET", fmt.Sprintf("/v1/answer?epoch=%d&wait=1h&min_coverage=%s", epoch, query), "")
-		if (code == 200) != passes || strings.Contains(text, "quantiles") != passes {
-			t.Errorf("min_coverage=%s: %d %s", query, code, text)
+	testtool.Timed(t, func(t *testing.T, attempt *testtool.Attempt) {
+		n := newNetwork(t, 2).settle()
+		p := n.nodes[0]
+		epoch := n.feed(func(epoch int64) { p.write(epoch, `"gauges":{"half":1}`) })
+		a := get[api.Answer](p, "/v1/answer?epoch=%d&wait=10s", epoch)
+		if attempt.Unstalled(time.Unix(epoch, 0)); a.Counted == 0 || a.Final {
+			t.Errorf("wait gave %+v", a)
 		}
-	}
-	if first.AgeSeconds < 1.5 {
-		t.Errorf("a final answer's age is %v", first.AgeSeconds)
-	}
-	eventually(t, "the answer ages", func() bool { return p.final(epoch, "").AgeSeconds > first.AgeSeconds })
-	p.final(epoch+1, "")
-	past := get[api.History](p, "/v1/history?after=%d&metric=c", epoch-1).Answers
-	if len(past) < 2 || past[0].Fingerprint != first.Fingerprint || past[1].Epoch != epoch+1 || len(past[0].Gauges) != 0 || len(past[0].Counters) != 1 {
-		t.Errorf("the history is %+v", past)
-	}
-	if last := get[api.History](p, "/v1/history?limit=1").Answers; len(last) != 1 || last[0].Epoch <= epoch {
-		t.Errorf("limit=1 gave %+v", last)
-	}
+		if a := get[api.Answer](p, "/v1/answer?after=%d", epoch+1); a.Counted == 0 || a.Epoch <= epoch+1 {
+			t.Errorf("after=%d gave %+v", epoch+1, a)
+		}
+		if a := get[api.Answer](p, "/v1/answer?min_coverage=0.1"); a.Status != api.NotConverged {
+			t.Errorf("with every feeder dead, min_coverage gave %+v", a)
+		}
+		first := p.final(epoch, "")
+		for query, passes := range map[string]bool{
+			"0.5": true, "0.51": false, "1&metric=g&metric=c": true, "1&metric=g,c": true, "1&metric=half": false, "0.1&metric=absent": false,
+		} {
+			code, text := p.do("GET", fmt.Sprintf("/v1/answer?epoch=%d&wait=1h&min_coverage=%s", epoch, query), "")
+			if (code == 200) != passes || strings.Contains(text, "quantiles") != passes {
+				t.Errorf("min_coverage=%s: %d %s", query, code, text)
+			}
+		}
+		if first.AgeSeconds < 1.5 {
+			t.Errorf("a final answer's age is %v", first.AgeSeconds)
+		}
+		eventually(t, "the answer ages", func() bool { return p.final(epoch, "").AgeSeconds > first.AgeSeconds })
+		p.final(epoch+1, "")
+		past := get[api.History](p, "/v1/history?after=%d&metric=c", epoch-1).Answers
+		if len(past) < 2 || past[0].Fingerprint != first.Fingerprint || past[1].Epoch != epoch+1 || len(past[0].Gauges) != 0 || len(past[0].Counters) != 1 {
+			t.Errorf("the history is %+v", past)
+		}
+		if last := get[api.History](p, "/v1/history?limit=1").Answers; len(last) != 1 || last[0].Epoch <= epoch {
+			t.Errorf("limit=1 gave %+v", last)
+		}
+	})
 }
 
 func TestALostNodeHoldsRequestsAndSendsHeartbeatsButNoFigures(t *testing.T) {
@@ -217,7 +225,7 @@ func TestWatchersHaveACeilingThatLeavesRoomForWrites(t *testing.T) {
 	if code, text := p.do("GET", "/v1/watch", ""); code != 429 || !strings.Contains(text, "256") {
 		t.Errorf("one more stream: %d %s", code, text)
 	}
-	p.write(nextEpoch(), `"gauges":{"g":1}`)
+	p.record(`{"gauges":{"g":1}}`)
 	streams[0].Body.Close()
 	eventually(t, "a closed stream's place is free", func() bool { code, _ := p.do("HEAD", "/v1/watch", ""); return code == 200 })
 }

@@ -73,9 +73,9 @@ func TestFourNodesInFiveAreBehindNAT(t *testing.T) {
 		r.sh("ip address del %s dev eth0; ip address add %s dev eth0", ipv4(100+site), ipv4(200+site))
 	}
 	n.check(epochs...)
-	n.wantRoutesOnAll()
+	hits := n.wantRoutesOnAll()
 	for _, p := range n.nodes[3:] {
-		p.wantPast(epochs[0], len(n.nodes), 4)
+		p.wantPast(epochs[0], len(n.nodes), 4, hits)
 	}
 
 	// A guest that stops hands over its readings, and comes back.
@@ -98,7 +98,7 @@ func TestFourNodesInFiveAreBehindNAT(t *testing.T) {
 }
 
 // wantPast requires the history of an epoch that feed wrote, by region, and a window that has it.
-func (p *process) wantPast(epoch int64, nodes, regions int) {
+func (p *process) wantPast(epoch int64, nodes, regions, hits int) {
 	p.t.Helper()
 	past := get[api.History](p, "/v1/history?by=region&after=%d", epoch-1).Answers
 	if len(past) == 0 || past[0].Epoch != epoch || len(past[0].Regions) != regions {
@@ -113,7 +113,7 @@ func (p *process) wantPast(epoch int64, nodes, regions int) {
 	}
 	testtool.Within(p.t, patience, func() (bool, string) {
 		a := get[api.Answer](p, "/v1/answer?window=2m&metric=hits")
-		return a.Counters["hits"].Sum.String() == fmt.Sprint(2*fewRoutes*nodes*(nodes+1)/2), fmt.Sprintf("its window is %+v", a)
+		return a.Counters["hits"].Sum.String() == fmt.Sprint(hits), fmt.Sprintf("its window is %+v", a)
 	})
 }
 

@@ -10,22 +10,23 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"peerstat/internal/host/seal"
+	"peerstat/internal/testtool"
 )
 
 func TestAnOTLPProcessOnTwoAgentsIsFlaggedAndExplained(t *testing.T) {
 	t.Parallel()
 	n, began := newNetwork(t, 3).settle(), time.Now()
 	// Both agents get the same totals, so both have growth in every epoch, however the machine delays them.
-	var epoch int64
-	for k := range 4 {
-		epoch = nextEpoch()
+	total := 0
+	epoch := testtool.InEpochs(t, time.Second, 4, func(int, int64) {
+		total += 100
 		for _, p := range n.nodes[:2] {
 			p.do("POST", "/v1/metrics", fmt.Sprintf(`{"resourceMetrics": [{"resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "web"}}]},
 				"scopeMetrics": [{"metrics": [{"name": "requests", "sum": {"aggregationTemporality": 2, "isMonotonic": true,
 				"dataPoints": [{"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": %d}]}}]}]}]}`,
-				began.UnixNano()|1, time.Now().UnixNano(), 100*(k+1)), "Content-Type", "application/json")
+				began.UnixNano()|1, time.Now().UnixNano(), total), "Content-Type", "application/json")
 		}
-	}
+	})
 	a := n.nodes[2].final(epoch, "")
 	if got := a.Counters["requests"]; got.Incomplete != 2 || got.Coverage != 0 || !strings.Contains(fmt.Sprint(a.Warnings), "several agents") {
 		t.Errorf("got %+v, with the warnings %q", got, a.Warnings)

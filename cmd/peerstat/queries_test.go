@@ -3,12 +3,15 @@ package main
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"peerstat/api"
 	"peerstat/client"
@@ -25,30 +28,33 @@ func (p *process) goClient() *client.Client {
 // hostile would forge a line, and clear a terminal, if it were not kept as text.
 const hostile = "/\x1b[2J\n(all)  1"
 
-// feedLabelled has node i take (i+1) times the same requests, in the next epoch.
+// feedLabelled has node i take (i+1) times the same requests, in each of so many epochs in a row, and returns the last.
 // Each also takes other series: with enough of them, all labelled metrics travel in stripes.
-func (n *network) feedLabelled(others int) int64 {
-	epoch := nextEpoch()
-	for i, p := range n.nodes {
-		k := uint64(i + 1)
-		write := func(route, status string, requests uint64, ms ...float64) api.Readings {
-			return api.Readings{
-				Epoch: &epoch, Labels: map[string]string{"route": route, "status": status}, Gauges: map[string]float64{"queue": float64(k * requests)},
-				Counters: map[string]uint64{"requests": k * requests}, Distributions: map[string][]float64{"ms": ms},
+func (n *network) feedLabelled(others, epochs int) int64 {
+	return testtool.InEpochs(n.t, time.Second, epochs, func(_ int, epoch int64) {
+		for i, p := range n.nodes {
+			k := uint64(i + 1)
+			write := func(route, status string, requests uint64, ms ...float64) api.Readings {
+				return api.Readings{
+					Epoch: &epoch, Labels: map[string]string{"route": route, "status": status}, Gauges: map[string]float64{"queue": float64(k * requests)},
+					Counters: map[string]uint64{"requests": k * requests}, Distributions: map[string][]float64{"ms": ms},
+				}
+			}
+			writes := []api.Readings{
+				write("/", "200", 900, 10, 20, 30), write("/cart", "200", 50, 300), write("/cart", "503", 12, 5000), write(hostile, "", 1),
+			}
+			for j := range others {
+				writes = append(writes, api.Readings{Epoch: &epoch, Labels: map[string]string{"user": fmt.Sprint(j)}, Counters: map[string]uint64{"other": 1}})
+			}
+			receipt, err := p.goClient().RecordAll(n.t.Context(), writes)
+			if refused, ok := errors.AsType[*client.RefusedError](err); ok && refused.StatusCode == http.StatusConflict && isOver(epoch) {
+				return
+			}
+			if err != nil || !receipt.Counted {
+				n.t.Fatalf("writing: %+v, %v", receipt, err)
 			}
 		}
-		writes := []api.Readings{
-			write("/", "200", 900, 10, 20, 30), write("/cart", "200", 50, 300), write("/cart", "503", 12, 5000), write(hostile, "", 1),
-		}
-		for j := range others {
-			writes = append(writes, api.Readings{Epoch: &epoch, Labels: map[string]string{"user": fmt.Sprint(j)}, Counters: map[string]uint64{"other": 1}})
-		}
-		receipt, err := p.goClient().RecordAll(n.t.Context(), writes)
-		if err != nil || !receipt.Counted {
-			n.t.Fatalf("writing: %+v, %v", receipt, err)
-		}
-	}
-	return epoch
+	})
 }
 
 // inBothLayouts runs a test with too few other series for stripes, and with too many for a headline.
@@ -86,8 +92,7 @@ func groupsMatchesAndSharesOnEveryRoute(t *testing.T, others int) {
 	n := newNetwork(t, 2).settle()
 	p := n.nodes[0]
 	events := p.watch("?by=route&top=1&metric=requests")
-	n.feedLabelled(others) // a fleet learns from one epoch that it has labels
-	epoch := n.feedLabelled(others)
+	epoch := n.feedLabelled(others, 2) // a fleet learns from one epoch that it has labels
 	p.final(epoch, "")
 	ask := func(q client.Query) api.Answer {
 		q.Epoch = &epoch
@@ -149,15 +154,14 @@ func TestGroupsByRegionAndOverAWindow(t *testing.T) { inBothLayouts(t, groupsByR
 
 func groupsByRegionAndOverAWindow(t *testing.T, others int) {
 	n := newNetwork(t, 2).settle()
-	n.feedLabelled(others)
-	first, last := n.feedLabelled(others), n.feedLabelled(others)
+	last := n.feedLabelled(others, 3)
 	n.nodes[0].final(last, "")
 	a := n.nodes[0].final(last, `&by=region,route&match=status="200"`)
 	if len(a.Regions) != 2 || sums(a.Regions[0].Counters["requests"]) != "1900: /=1800 /cart=100" || sums(a.Regions[1].Counters["requests"]) != "950: /=900 /cart=50" {
 		t.Errorf("the answer by region is %+v", a)
 	}
 	a = n.nodes[0].final(last, "&by=status&top=2&window=2s")
-	if a.Status != api.Converged || *a.Window != (api.Window{FirstEpoch: first, Epochs: 2}) || a.Fingerprint != "" || a.Gauges["queue"].Count != 16 ||
+	if a.Status != api.Converged || *a.Window != (api.Window{FirstEpoch: last - 1, Epochs: 2}) || a.Fingerprint != "" || a.Gauges["queue"].Count != 16 ||
 		sums(a.Counters["requests"]) != "5778: 200=5700 503=72 other=6" {
 		t.Errorf("the window is %+v", a)
 	}
@@ -169,12 +173,18 @@ func groupsByRegionAndOverAWindow(t *testing.T, others int) {
 func TestAnArrayOfWritesIsTakenWholeOrNotAtAll(t *testing.T) {
 	t.Parallel()
 	p := newNetwork(t, 1).settle().nodes[0]
-	epoch := nextEpoch()
-	p.write(epoch, `"counters":{"c":1}`)
-	for _, bad := range []string{`{"labels":{"a":"` + strings.Repeat("x", 257) + `"}}`, `{"counters":{"c":9223372036854775807}}`, `{"epoch":1}`} {
-		if code, text := p.do("POST", "/v1/readings", `[{"counters":{"c":10}},`+bad+"]"); code/100 != 4 {
-			t.Errorf("%.40s: %d %s", bad, code, text)
+	var taken []string
+	epoch := inOneEpoch(t, func(epoch int64) {
+		taken = nil
+		p.write(epoch, `"counters":{"c":1}`)
+		for _, bad := range []string{`{"labels":{"a":"` + strings.Repeat("x", 257) + `"}}`, `{"counters":{"c":9223372036854775807}}`, `{"epoch":1}`} {
+			if code, text := p.do("POST", "/v1/readings", `[{"counters":{"c":10}},`+bad+"]"); code/100 != 4 {
+				taken = append(taken, fmt.Sprintf("%.40s: %d %s", bad, code, text))
+			}
 		}
+	})
+	if taken != nil {
+		t.Error(taken)
 	}
 	if a := p.final(epoch, ""); sums(a.Counters["c"]) != "1:" {
 		t.Errorf("the answer is %+v", a)
@@ -186,9 +196,11 @@ func TestCoverageLeavesOutIncompleteNodesAndCanBeOfTheCounted(t *testing.T) {
 	n := newNetwork(t, 4).settle()
 	n.nodes[3].Kill()
 	eventually(t, "an answer lacks it", func() bool { return get[api.Answer](n.nodes[0], "/v1/answer").Counted == 3 })
-	epoch, p := nextEpoch(), n.nodes[0]
-	p.write(epoch, `"counters":{"all":1,"doubted":1}`)
-	n.nodes[1].write(epoch, `"counters":{"all":1,"doubted":1},"incomplete":{"counters":["doubted"]}`)
+	p := n.nodes[0]
+	epoch := inOneEpoch(t, func(epoch int64) {
+		p.write(epoch, `"counters":{"all":1,"doubted":1}`)
+		n.nodes[1].write(epoch, `"counters":{"all":1,"doubted":1},"incomplete":{"counters":["doubted"]}`)
+	})
 	a := p.final(epoch, "")
 	if c := a.Counters["doubted"]; a.Counted != 3 || *a.Feeding != 2 || c.Count != 2 || c.Incomplete != 1 || c.Coverage != 0.25 || sums(c) != "2:" {
 		text, _ := json.Marshal(a)

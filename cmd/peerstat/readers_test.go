@@ -22,6 +22,9 @@ import (
 // memoryCeiling is the most that an agent may take whatever is asked, in MB.
 const memoryCeiling = 128
 
+// floodCeiling is what the manual tells operators to allow for under the floods that pass memoryCeiling, in MB.
+const floodCeiling = 400
+
 // peakMB returns the most memory that the process has had.
 func (p *process) peakMB() float64 {
 	proc, err := procfs.NewProc(p.Process.Process.Pid)

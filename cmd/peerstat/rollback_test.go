@@ -11,10 +11,17 @@ import (
 	"peerstat/internal/testtool"
 )
 
-func TestLoggedWritesOutlastACrashAndARollbackToe10c37fd(t *testing.T) {
+func TestLoggedWritesOutlastACrashAndTheRollbackOfAnUpgrade(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	released, n := releasedBuild(t, "e10c37fd"), newNetwork(t, 0)
+	for _, release := range []string{"e10c37fd", "ac96335f"} {
+		t.Run(release, func(t *testing.T) { rollBackAfterACrash(t, releasedBuild(t, release)) })
+	}
+}
+
+func rollBackAfterACrash(t *testing.T, released string) {
+	t.Parallel()
+	n := newNetwork(t, 0)
 	flags := n.command("--bind", testtool.LastingAddress(t), "--data-dir", t.TempDir())[1:]
 	began, written := time.Now().Truncate(time.Minute), uint64(0)
 	for _, program := range []string{os.Args[0], released, os.Args[0]} {

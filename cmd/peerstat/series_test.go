@@ -8,14 +8,17 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"peerstat/api"
+	"peerstat/internal/testtool"
 )
 
 const testRoutes = 3000
 
-// feedRoutes writes enough series to every node for several stripes. Node i adds i+1 to each.
-func (n *network) feedRoutes() int64 {
+// feedRoutes writes enough series to every node for several stripes, in each of so many epochs in a row, and returns the last.
+// Node i adds i+1 to each.
+func (n *network) feedRoutes(epochs int) int64 {
 	n.t.Helper()
 	bodies := make([]string, len(n.nodes))
 	for i := range bodies {
@@ -25,19 +28,19 @@ func (n *network) feedRoutes() int64 {
 		}
 		bodies[i] = "[" + strings.Join(writes, ",") + "]"
 	}
-	epoch := nextEpoch()
-	var writers sync.WaitGroup // On a busy machine one after another would outlast the epoch.
-	for i, p := range n.nodes {
-		writers.Go(func() {
-			if code, text := p.do("POST", "/v1/readings", bodies[i]); code != 200 || !strings.Contains(text, fmt.Sprintf(`"epoch":%d,"counted":true`, epoch)) {
-				n.t.Errorf("writing to epoch %d: %d %s", epoch, code, text)
-			}
-		})
-	}
-	if writers.Wait(); n.t.Failed() {
-		n.t.FailNow()
-	}
-	return epoch
+	return testtool.InEpochs(n.t, time.Second, epochs, func(_ int, epoch int64) {
+		var writers sync.WaitGroup // On a busy machine one after another would outlast the epoch.
+		for i, p := range n.nodes {
+			writers.Go(func() {
+				if code, text := p.do("POST", "/v1/readings", bodies[i]); code != 200 || !strings.Contains(text, `"counted":true`) {
+					n.t.Errorf("writing to epoch %d: %d %s", epoch, code, text)
+				}
+			})
+		}
+		if writers.Wait(); n.t.Failed() {
+			n.t.FailNow()
+		}
+	})
 }
 
 func wantRoutes(t *testing.T, a api.Answer, metric string, each int) {
@@ -56,8 +59,7 @@ func wantRoutes(t *testing.T, a api.Answer, metric string, each int) {
 func TestLabelledSeriesAreReadOnAnyNode(t *testing.T) {
 	n := newNetwork(t, 5).settle()
 	events := n.nodes[1].watch("?by=route")
-	n.feedRoutes()
-	epoch := n.feedRoutes()
+	epoch := n.feedRoutes(2)
 	for a := range events {
 		if a.Epoch == epoch && !slices.ContainsFunc(slices.Collect(maps.Values(a.Counters)), func(c api.Counter) bool { return c.Count < 5 }) {
 			for m := range 4 {
@@ -72,7 +74,7 @@ func TestLabelledSeriesAreReadOnAnyNode(t *testing.T) {
 	}
 
 	// A node that stops hands over its series too.
-	epoch = n.feedRoutes()
+	epoch = n.feedRoutes(1)
 	n.nodes[4].Signal(t, syscall.SIGTERM)
 	wantRoutes(t, n.nodes[2].final(epoch, "&by=route&metric=hits2"), "hits2", 15)
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"net/url"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -33,7 +32,7 @@ func withHistory(t testing.TB, series int) (n *network, dir string) {
 	}
 	n, dir = newNetwork(t, 0), t.TempDir()
 	n.start("--name", "a", "--region", "fra", "--data-dir", dir).stop()
-	store := rowstore.Open(filepath.Join(dir, "rows-1"), 0, func(error) {})
+	store := rowstore.Open(testtool.Only(t, dir, "rows-*"), 0, func(error) {})
 	figures, now := body.Figures{}, time.Now().Unix()
 	figures.Epochs.Length = time.Second
 	leaf := readings.Freeze(summary.Origin{ID: ident.Of("fra", "old"), Name: "old"})

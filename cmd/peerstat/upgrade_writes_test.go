@@ -1,8 +1,11 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,59 +14,164 @@ import (
 	"peerstat/internal/testtool"
 )
 
-// Datagrams of e10c37fd have this release's format, so a fleet of both is one.
-func TestNoWriteIsLostOrDoubledByAnUpgradeFrome10c37fd(t *testing.T) {
+// upgradingFleet is agents of an earlier release that each take numbered writes, until the test ends or stopFeeding is called.
+type upgradingFleet struct {
+	*network
+	flags       [][]string
+	agents      []atomic.Pointer[client.Client]
+	stopFeeding func()
+
+	mu sync.Mutex
+	// written counts the confirmed writes by the Unix minute that they belong to.
+	written map[int64]int64
+}
+
+func newUpgradingFleet(t *testing.T, release string, size int, flags ...string) *upgradingFleet {
+	f := &upgradingFleet{network: newNetwork(t, 0), agents: make([]atomic.Pointer[client.Client], size), written: map[int64]int64{}}
+	program := releasedBuild(t, release)
+	var addresses []string
+	for range size {
+		addresses = append(addresses, testtool.LastingAddress(t))
+	}
+	f.nodes = make([]*process, size)
+	for i, address := range addresses {
+		f.flags = append(f.flags, append(f.command("--bind", address, "--data-dir", t.TempDir(), "--join", addresses[0]+","+addresses[1])[1:], flags...))
+		f.run(i, program)
+	}
+	f.settle()
+	return f
+}
+
+func (f *upgradingFleet) run(i int, program string) {
+	f.nodes[i] = launch(f.t, nil, append([]string{program}, f.flags[i]...)...).awaitStart()
+	f.agents[i].Store(f.nodes[i].goClient())
+}
+
+// lastOldWrite is what each node takes just before its upgrade.
+var lastOldWrite = api.Readings{Feeder: &api.Feeder{ID: "before", Sequence: 1}, Counters: map[string]uint64{"orders": 1}}
+
+// upgrade restarts nodes with this release.
+func (f *upgradingFleet) upgrade(end func(*process), nodes ...int) {
+	for _, i := range nodes {
+		f.send(i, lastOldWrite)
+		end(f.nodes[i])
+		if f.run(i, os.Args[0]); f.nodes[i].has("log_damaged") || f.nodes[i].has("rows_damaged") {
+			f.t.Errorf("node %d takes its folder for damaged", i)
+		}
+		time.Sleep(2 * time.Second)
+	}
+}
+
+// feed sends each node five writes a second, each until it is confirmed. Those with even numbers are dated to one time, and have a counter of their own.
+func (f *upgradingFleet) feed(dated time.Time) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	var feeders sync.WaitGroup
+	for i := range f.agents {
+		feeders.Go(func() {
+			for number := uint64(1); ctx.Err() == nil; number++ {
+				write := api.Readings{Feeder: &api.Feeder{ID: "f", Sequence: number}, Counters: map[string]uint64{"orders": 1}}
+				if number%2 == 0 {
+					write.At, write.Counters = dated, map[string]uint64{"backfilled": 1}
+				}
+				f.send(i, write)
+			}
+		})
+	}
+	f.stopFeeding = func() {
+		cancel()
+		feeders.Wait()
+	}
+	f.t.Cleanup(f.stopFeeding)
+}
+
+func (f *upgradingFleet) send(i int, write api.Readings) {
+	for f.t.Context().Err() == nil {
+		time.Sleep(200 * time.Millisecond)
+		receipt, err := f.agents[i].Load().Record(f.t.Context(), write)
+		if err != nil || !receipt.Counted || !receipt.Logged {
+			continue
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if write.At.IsZero() {
+			f.written[receipt.Epoch/60]++
+		} else {
+			f.written[write.At.Unix()/60]++
+		}
+		return
+	}
+}
+
+// window reads whole minutes from a node. It also returns how many writes they have, and should have.
+func (f *upgradingFleet) window(i int, from, to time.Time) (a api.Answer, got, want int64, err error) {
+	a, err = f.agents[i].Load().Answer(f.t.Context(), client.Query{Window: to.Sub(from), End: client.EndAt(to)})
+	for _, counter := range a.Counters {
+		got += counter.Sum.Int64()
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for minute := from.Unix() / 60; minute < to.Unix()/60; minute++ {
+		want += f.written[minute]
+	}
+	return a, got, want, err
+}
+
+func nextMinute() time.Time { return time.Now().Truncate(time.Minute).Add(time.Minute) }
+
+func TestNoWriteIsLostOrDoubledByAnUpgrade(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	released, n := releasedBuild(t, "e10c37fd"), newNetwork(t, 0)
-	addresses := []string{testtool.LastingAddress(t), testtool.LastingAddress(t), testtool.LastingAddress(t), testtool.LastingAddress(t)}
-	var flags [][]string
-	for i, address := range addresses {
-		flags = append(flags, n.command("--bind", address, "--data-dir", t.TempDir(), "--join", addresses[0]+","+addresses[1])[1:])
-		n.nodes = append(n.nodes, launch(t, nil, append([]string{released}, flags[i]...)...).awaitStart())
-	}
-	n.settle()
-	began := time.Now().Truncate(time.Minute).Add(time.Minute)
-	time.Sleep(time.Until(began) + time.Second)
-	// Each node takes a plain write and a dated one, before its upgrade and after.
-	const each = 4
-	send := func(p *process, number uint64) (receipt api.Receipt) {
-		write, agent := api.Readings{Feeder: &api.Feeder{ID: "f", Sequence: number}, Counters: map[string]uint64{"orders": 1}}, p.goClient()
-		if number%2 == 0 {
-			write.At = began
-		}
-		eventually(t, "a write is counted", func() bool {
-			receipt, _ = agent.Record(t.Context(), write)
-			return receipt.Counted
-		})
-		return receipt
-	}
-	for i, old := range n.nodes {
-		send(old, 1)
-		if send(old, 2); i%2 == 0 {
-			old.stop()
-		} else {
-			eventually(t, "both writes are logged", func() bool { return send(old, 2).Logged })
-			old.Kill()
-		}
-		p := launch(t, nil, append([]string{os.Args[0]}, flags[i]...)...).awaitStart()
-		for number := uint64(1); number <= each; number++ {
-			if receipt := send(p, number); receipt.Duplicate != (number <= 2) {
-				t.Errorf("node %d gives write %d the receipt %+v", i, number, receipt)
+	stop, kill := (*process).stop, func(p *process) { p.Kill() }
+	// Old agents take a clean stop for the end of a node's writes. These are the manual's ways to keep them from calling a short window final.
+	for name, c := range map[string]struct {
+		release string
+		flags   []string
+		end     func(*process)
+		// read are the nodes that are read while the halves are apart.
+		read []int
+	}{
+		"with --expect":               {"ac96335f", []string{"--expect", "6"}, stop, []int{0, 1, 2, 3, 4, 5}},
+		"by SIGKILL":                  {"ac96335f", nil, kill, []int{0, 1, 2, 3, 4, 5}},
+		"reading upgraded agents":     {"ac96335f", nil, stop, []int{0, 2}},
+		"reading those from e10c37fd": {"e10c37fd", nil, stop, []int{0, 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, began := newUpgradingFleet(t, c.release, 6, c.flags...), nextMinute()
+			time.Sleep(time.Until(began) + time.Second)
+			f.feed(began)
+			time.Sleep(40 * time.Second) // so that the old release has made rows and sums
+			f.upgrade(c.end, 0, 2)
+
+			for split := nextMinute(); time.Since(split) < 3*time.Minute+10*time.Second; {
+				time.Sleep(2 * time.Second)
+				for _, i := range c.read {
+					if a, got, want, _ := f.window(i, split, split.Add(time.Minute)); a.Final && got != want {
+						t.Fatalf("node %d has a final minute with %d writes of %d: %+v", i, got, want, a.Window)
+					}
+				}
 			}
-		}
-		if n.nodes[i] = p; p.has("log_damaged") {
-			t.Errorf("node %d takes its log for damaged", i)
-		}
-		n.settle()
+			f.upgrade(kill, 1, 3)
+			f.upgrade(stop, 4, 5)
+			f.settle()
+			f.stopFeeding()
+			for i := range f.nodes {
+				if receipt, err := f.agents[i].Load().Record(t.Context(), lastOldWrite); !receipt.Duplicate {
+					t.Errorf("node %d gives the retry of an old agent's write the receipt %+v (%v)", i, receipt, err)
+				}
+			}
+
+			end := nextMinute()
+			time.Sleep(time.Until(end))
+			for i := range f.nodes {
+				testtool.Within(t, 3*time.Minute, func() (bool, string) {
+					a, got, want, err := f.window(i, began, end)
+					if a.Final && got != want {
+						t.Fatalf("node %d has a final window with %d writes of %d: %+v", i, got, want, a.Counters)
+					}
+					return a.Final, fmt.Sprintf("%d of %d, %+v, %v", got, want, a.Window, err)
+				})
+			}
+		})
 	}
-	end, reader := time.Now().Truncate(time.Minute).Add(time.Minute), n.nodes[0].goClient()
-	time.Sleep(time.Until(end))
-	testtool.Within(t, 3*time.Minute, func() (bool, string) {
-		a, err := reader.Answer(t.Context(), client.Query{Window: end.Sub(began), End: client.EndAt(end)})
-		if a.Final && sums(a.Counters["orders"]) != fmt.Sprint(each*len(n.nodes), ":") {
-			t.Fatalf("the final window has %+v", a.Counters)
-		}
-		return a.Final, fmt.Sprintf("%+v, %v", a.Window, err)
-	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/testtool"
 )
 
 // wideWrite is a legal body of 100,000 series with 16 labels.
@@ -31,40 +32,43 @@ func wideWrite(field, value string) string {
 
 // While the large write is at work, small ones are answered and the epochs that they name end whole.
 func TestALargeWriteIsTakenBesideTheNode(t *testing.T) {
-	n := newNetwork(t, 2).settle()
-	p, body := n.nodes[0], wideWrite("counters", "1")
-	taken := make(chan string)
-	nextEpoch()
-	start := time.Now()
-	go func() {
-		defer close(taken)
-		_, text := p.do("POST", "/v1/readings", body)
-		taken <- text
-	}()
-	small, slowest := map[int64]int64{}, time.Duration(0)
-	var large api.Receipt
-	for large.Epoch == 0 {
-		select {
-		case text := <-taken:
-			large = receipt(t, text)
-		case <-time.After(5 * time.Millisecond):
-			sent := time.Now()
-			small[p.record(`{"labels":{"route":"/"},"counters":{"small":1}}`)]++
-			slowest = max(slowest, time.Since(sent))
+	testtool.Timed(t, func(t *testing.T, attempt *testtool.Attempt) {
+		n := newNetwork(t, 2).settle()
+		p, body := n.nodes[0], wideWrite("counters", "1")
+		taken := make(chan string)
+		nextEpoch()
+		start := time.Now()
+		go func() {
+			defer close(taken)
+			_, text := p.do("POST", "/v1/readings", body)
+			taken <- text
+		}()
+		small, slowest := map[int64]int64{}, time.Duration(0)
+		var large api.Receipt
+		for large.Epoch == 0 {
+			select {
+			case text := <-taken:
+				large = receipt(t, text)
+			case <-time.After(5 * time.Millisecond):
+				sent := time.Now()
+				small[p.record(`{"labels":{"route":"/"},"counters":{"small":1}}`)]++
+				slowest = max(slowest, time.Since(sent))
+			}
 		}
-	}
-	// A share of the large write's own time, so that it holds on a slow machine too.
-	if took := time.Since(start); slowest > took/2 {
-		t.Errorf("a small write waited %v of the %v that the large one took", slowest, took)
-	}
-	for epoch, want := range small {
-		if c := n.nodes[1].final(epoch, "&metric=small").Counters["small"]; c.Sum == nil || c.Sum.Int64() != want {
-			t.Errorf("epoch %d has %v of %d small writes", epoch, c.Sum, want)
+		attempt.Unstalled(start)
+		// A share of the large write's own time, so that it holds on a slow machine too.
+		if took := time.Since(start); slowest > took/2 {
+			t.Errorf("a small write waited %v of the %v that the large one took", slowest, took)
 		}
-	}
-	if c := n.nodes[1].final(large.Epoch, "&metric=w7").Counters["w7"]; c.Sum == nil || c.Sum.Int64() != 12_500 {
-		t.Errorf("the large write gave %+v", c)
-	}
+		for epoch, want := range small {
+			if c := n.nodes[1].final(epoch, "&metric=small").Counters["small"]; c.Sum == nil || c.Sum.Int64() != want {
+				t.Errorf("epoch %d has %v of %d small writes", epoch, c.Sum, want)
+			}
+		}
+		if c := n.nodes[1].final(large.Epoch, "&metric=w7").Counters["w7"]; c.Sum == nil || c.Sum.Int64() != 12_500 {
+			t.Errorf("the large write gave %+v", c)
+		}
+	})
 }
 
 func receipt(t testing.TB, text string) (r api.Receipt) {
@@ -96,11 +100,12 @@ func TestARefusedWriteFlagsItsMetrics(t *testing.T) {
 		"bad_name": `"counters":{"a b":1},`,
 		"too_many": `"counters":{` + names.String() + `"last":1},`,
 	} {
-		epochs[gauge] = nextEpoch()
-		p.write(epochs[gauge], fmt.Sprintf(`"labels":{"queue":"a"},"gauges":{"%s":5,"spared":5}`, gauge))
-		if code, text := p.do("POST", "/v1/readings", fmt.Sprintf(big, fault, gauge)); code != 400 {
-			t.Fatal(code, text)
-		}
+		epochs[gauge] = inOneEpoch(t, func(epoch int64) {
+			p.write(epoch, fmt.Sprintf(`"labels":{"queue":"a"},"gauges":{"%s":5,"spared":5}`, gauge))
+			if code, text := p.do("POST", "/v1/readings", fmt.Sprintf(big, fault, gauge)); code != 400 {
+				t.Fatal(code, text)
+			}
+		})
 	}
 	for gauge, epoch := range epochs {
 		a := p.final(epoch, "")
@@ -126,11 +131,13 @@ func TestTheAgentsLabelKeepsAGaugesSeriesApart(t *testing.T) {
 func TestAFeederThatFallsSilentIsMissedBesideOneThatDoesNot(t *testing.T) {
 	t.Parallel()
 	p := newNetwork(t, 1).settle().nodes[0]
-	first := nextEpoch()
-	p.write(first, `"promise":{"feeder":"gone","seconds":0.1,"otherwise":{"gauges":["g"],"counters":["c"]}}`)
-	for range 7 {
-		p.write(nextEpoch(), `"labels":{"feeder":"alive"},"gauges":{"g":5},"counters":{"c":5}`)
-	}
+	first := testtool.InEpochs(t, time.Second, 8, func(i int, epoch int64) {
+		if i == 0 {
+			p.write(epoch, `"promise":{"feeder":"gone","seconds":0.1,"otherwise":{"gauges":["g"],"counters":["c"]}}`)
+		} else {
+			p.write(epoch, `"labels":{"feeder":"alive"},"gauges":{"g":5},"counters":{"c":5}`)
+		}
+	}) - 7
 	for after, want := range map[int64]int{1: 1, 5: 1, 6: 0, 7: 0} {
 		if a := p.final(first+after, ""); a.Gauges["g"].Incomplete != want || a.Counters["c"].Incomplete != want {
 			t.Errorf("%d epochs after the silence: %+v", after, a)

@@ -3,12 +3,12 @@
 groups:
   - name: peerstat
     rules:
-      # keep_firing_for bridges the epochs in which feeders restart, or write nothing.
+      # last_over_time bridges the epochs in which feeders restart, or write nothing. Keep its range shorter than "for".
       - alert: PeerstatP99High
         expr: |
-          max by (metric, kind) (
+          last_over_time(max by (metric, kind) (
             peerstat_fleet_quantile{metric="latency_ms", q="0.99"} or peerstat_partial_quantile{metric="latency_ms", q="0.99"}
-          ) > 500
+          )[90s:]) > 500
         for: 2m
         keep_firing_for: 1m
         labels:

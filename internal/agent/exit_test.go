@@ -73,7 +73,7 @@ func (s *stoppable) stop() error {
 }
 
 func hasReadings(dir string) bool {
-	files, _ := filepath.Glob(filepath.Join(dir, logName+"*", "*"))
+	files, _ := filepath.Glob(filepath.Join(dir, logFolders.Prefix+"*", "*"))
 	return slices.ContainsFunc(files, func(path string) bool {
 		file, _ := os.ReadFile(path)
 		return bytes.Contains(file, []byte(lastMetric))

@@ -41,29 +41,16 @@ func (s receiptless) Record(epoch *int64, batches ...*summary.Batch) (api.Receip
 	return pending.receipt, err
 }
 
-// ForScrapes returns the agent as a sink for what it has scraped.
-func (a *Agent) ForScrapes() local.Sink { return scraped{a} }
-
-type scraped struct{ *Agent }
-
-func (s scraped) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error) {
-	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, Epoch: epoch, Scraped: true})
-	return pending.Receipt(false), err
-}
-
-func (s scraped) Backdated(at time.Duration) local.Sink { return backdated{s.Agent, at, true} }
-
 // Backdated returns the agent as a sink for readings that only settle, as of a wall time. It waits for no disk.
-func (a *Agent) Backdated(at time.Duration) local.Sink { return backdated{a, at, false} }
+func (a *Agent) Backdated(at time.Duration) local.Sink { return backdated{a, at} }
 
 type backdated struct {
 	*Agent
-	at        time.Duration
-	isScraped bool
+	at time.Duration
 }
 
 func (s backdated) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
-	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, At: s.at, Ahead: 3 * time.Hour, Scraped: s.isScraped})
+	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, At: s.at, Ahead: 3 * time.Hour})
 	return pending.receipt, err
 }
 
@@ -165,7 +152,7 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 		if taken, err = a.node.Write(now, &w); err != nil {
 			return
 		}
-		p.ticket, p.receipt = taken.Ticket, api.Receipt{Epoch: taken.Epoch, Counted: taken.Counted, Reason: taken.Reason, Duplicate: taken.Duplicate}
+		p.ticket, p.receipt = taken.Ticket, api.Receipt{Epoch: taken.Epoch, Counted: taken.Counted, Reason: taken.Reason, Duplicate: taken.Duplicate, Awaited: taken.Awaited}
 		a.keepPromises(now, batches)
 		if slices.ContainsFunc(batches, func(b *summary.Batch) bool { return b.Promise != nil }) {
 			p.receipt.Boot, p.receipt.LeftOut = a.boot, a.node.LeftOut()

@@ -4,15 +4,11 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"sync"
-	"sync/atomic"
-	"syscall"
+	"net/netip"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"peerstat/internal/host/seal"
-	"peerstat/internal/host/store"
 	"peerstat/internal/testtool"
 )
 
@@ -59,102 +55,39 @@ func TestAgentsThatShareAMistakeStopARollout(t *testing.T) {
 	}
 }
 
-// The disk of one is full at its stop.
-func TestAgentsThatRefuseWritesStopARollout(t *testing.T) {
+func TestARolloutGoesOnAmongSeedsThatHaveTwoAddressesEach(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	for range 5 { // On a busy host, the peer that stays may not reply in time.
-		if refuseAfterSigningOff(t) {
-			return
-		}
+	var all []string
+	for range 3 {
+		address := testtool.LastingAddress(t)
+		all = append(all, address, forwardedTo(t, address))
 	}
-	t.Fatal("the agents that stop do not sign off")
-}
-
-// refuseAfterSigningOff reports whether the agents signed off, so that there was anything to check.
-func refuseAfterSigningOff(t *testing.T) bool {
-	all := []string{testtool.LastingAddress(t), testtool.LastingAddress(t), testtool.LastingAddress(t)}
 	var agents []*Agent
-	for i, bind := range all {
-		agents = append(agents, prepare(t, Config{Name: fmt.Sprint(i), Bind: bind, Join: all, DataDir: t.TempDir()}))
+	for i := range 3 {
+		agents = append(agents, start(t, Config{Name: fmt.Sprint(i), Bind: all[2*i], Join: all}))
 	}
-	var isFull atomic.Bool
-	agents[0].keeper.write = func(dir string, owner store.Owner, state []byte) error {
-		if isFull.Load() {
-			return syscall.ENOSPC
-		}
-		return store.Save(dir, owner, state)
-	}
-	end := func(a *Agent) {
-		crash(a)
-		<-a.keeper.ended
-	}
-	restart := func(i int) {
-		a, err := New(t.Context(), agents[i].cfg)
-		testtool.Must(t, err)
-		go a.Run(t.Context())
-		t.Cleanup(func() { end(a) })
-		agents[i] = a
-	}
-	var stopping sync.WaitGroup
-	ctx, stop := context.WithCancel(t.Context())
-	for _, a := range agents[:2] {
-		stopping.Go(func() { a.Run(ctx) })
-	}
-	go agents[2].Run(t.Context())
 	awaitCount(t, agents...)
-	testtool.Must(t, agents[0].keeper.save())
-	isFull.Store(true)
-	stop()
-	stopping.Wait()
-	for _, a := range agents {
-		end(a)
-	}
-	if !isClosed(agents[0].keeper.signedOff) || !isClosed(agents[1].keeper.signedOff) {
-		return false
-	}
-	restart(0)
-	restart(1)
-	awaitCount(t, agents[:2]...)
-	for _, a := range agents[:2] {
-		// A fleet that is started in order waits for this, and could not take writes before its last node was up.
-		eventually(t, a, "it is ready", a.Ready)
-		if takes := a.Status().Counted; takes || a.LetsRolloutGoOn() {
-			t.Errorf("it takes writes (%v), or lets the rollout go on", takes)
-		}
-	}
-	restart(2)
 	for _, a := range agents {
 		eventually(t, a, "it lets the rollout go on", a.LetsRolloutGoOn)
 	}
-	return true
 }
 
-func TestASignOffEndsThoughTheDiskStaysFull(t *testing.T) {
-	t.Parallel()
-	a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: t.TempDir()})
-	a.keeper.write = func(string, store.Owner, []byte) error { return syscall.ENOSPC }
-	testtool.Must(t, store.NoteSignOff(a.keeper.dir)) // as if it had since signed on
-	go a.Run(t.Context())
-	t.Cleanup(func() { crash(a); <-a.keeper.ended })
-	if err := a.keeper.save(); err == nil || store.HasSignedOff(a.keeper.dir) {
-		t.Errorf("the save gives %v, and a node that is awaited is still signed off on its disk", err)
-	}
-}
-
-func TestASignOnIsSavedAtOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		k := newKeeper(new(Agent))
-		for _, c := range []struct {
-			signedOff bool
-			wait      time.Duration
-		}{{true, firstSave}, {false, 0}, {false, firstSave}} {
-			began := time.Now()
-			if k.notePresence(c.signedOff, false); !k.awaitSave(firstSave) || time.Since(began) != c.wait {
-				t.Errorf("signed off (%v), it saves after %v, want %v", c.signedOff, time.Since(began), c.wait)
+// forwardedTo returns a second address of an agent. Replies go to the sender's own address, so it passes datagrams only one way.
+func forwardedTo(t *testing.T, agent string) string {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	testtool.Must(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	go func() {
+		for b := make([]byte, 2048); ; {
+			n, err := conn.Read(b)
+			if err != nil {
+				return
 			}
+			_, _ = conn.WriteToUDPAddrPort(b[:n], netip.MustParseAddrPort(agent))
 		}
-	})
+	}()
+	return conn.LocalAddr().String()
 }
 
 func TestARetiredSeedStopsNoRollout(t *testing.T) {

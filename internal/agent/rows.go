@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"os"
-	"path/filepath"
+	"regexp"
 	"slices"
-	"strconv"
 	"time"
 
 	"peerstat/internal/host/rowstore"
@@ -20,9 +19,9 @@ const (
 	DefaultMaxHistory = 1 << 30
 	// maxRowsInMemory is their ceiling on a node that has no folder.
 	maxRowsInMemory = 32 << 20
-	// rowsName begins the names of the data directory's folders of rows.
-	rowsName = "rows"
 )
+
+var rowsFolders = store.FleetFolders{Prefix: "rows-", Numbered: regexp.MustCompile(`^rows-\d{1,9}$`)}
 
 // savedRows is the folder that has this fleet's rows. A start with another key, network or length of epoch gets a new one,
 // so that it shows no other fleet's figures, and a mistake that is put right loses none.
@@ -33,6 +32,8 @@ type savedRows struct {
 	store *rowstore.Store
 	// held is the store that the node uses.
 	held settle.Store
+	// displaces is set if the data directory had other fleets' rows, and none of this one's.
+	displaces bool
 }
 
 // owner is the fleet. Rows are no one node's, so they outlast a change of name.
@@ -74,27 +75,16 @@ func (r *savedRows) mayHaveReadings(keys []settle.Key, limit time.Duration) bool
 }
 
 // choose returns this fleet's folder, and deletes those of others whose rows have all expired.
-func (r *savedRows) choose(dataDir string) (chosen string) {
-	entries, _ := os.ReadDir(dataDir) // A folder that cannot be read is reported by the first write.
-	var others []string
-	for _, entry := range entries {
-		dir := filepath.Join(dataDir, entry.Name())
-		if matched, _ := filepath.Match(rowsName+"-[0-9]*", entry.Name()); !matched || !entry.IsDir() {
-			continue
-		}
-		_, err := store.Load(dir, r.owner(), func([]byte) error { return nil })
-		if info, unknown := entry.Info(); chosen == "" && !errors.Is(err, store.ErrForeign) {
-			chosen = dir
-		} else if unknown != nil || time.Since(info.ModTime()) < settle.HistoryFor || os.RemoveAll(dir) != nil {
-			others = append(others, dir)
+func (r *savedRows) choose(dataDir string) string {
+	own, others := rowsFolders.Choose(dataDir, r.owner())
+	_, absent := os.Stat(own)
+	r.displaces = absent != nil && len(others) > 0
+	for _, dir := range others {
+		if info, err := os.Stat(dir); err == nil && time.Since(info.ModTime()) >= settle.HistoryFor {
+			_ = os.RemoveAll(dir) // The next start tries again.
 		}
 	}
-	for n := 1; chosen == ""; n++ {
-		if dir := filepath.Join(dataDir, rowsName+"-"+strconv.Itoa(n)); !slices.Contains(others, dir) {
-			chosen = dir
-		}
-	}
-	return chosen
+	return own
 }
 
 func (r *savedRows) report(err error) {

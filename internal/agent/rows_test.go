@@ -10,7 +10,6 @@ import (
 	"peerstat/internal/host/seal"
 	"peerstat/internal/host/store"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 func TestTheSavedHistoryFollowsAKeyThatCameWithARestart(t *testing.T) {
@@ -55,15 +54,15 @@ func startUnreadable(t *testing.T, cfg Config) *Agent {
 
 func TestADataDirectoryThatCouldNotBeReadGivesNoOtherFleetsFolders(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A data directory that cannot be read at a start can give another fleet's history", `it uses the other fleet's rows`, func(t *testing.T) {
-		other := withAnswers(t)
-		end(other)
-		cfg := other.cfg
-		cfg.KeyFile = testtool.File(t, seal.NewKey())
-		if a := startUnreadable(t, cfg); a.rows.dir == filepath.Join(a.cfg.DataDir, filepath.Base(other.rows.dir)) && a.rows.store.Sync() == nil {
-			t.Error("it uses the other fleet's rows")
-		}
-	})
+	other := withAnswers(t)
+	end(other)
+	cfg := other.cfg
+	cfg.KeyFile = testtool.File(t, seal.NewKey())
+	a := startUnreadable(t, cfg)
+	eventually(t, a, "the faults are gone", func() bool { return !hasProblem(a, "log_unsaved") && !hasProblem(a, "rows_unsaved") })
+	if filepath.Base(a.rows.dir) == filepath.Base(other.rows.dir) || filepath.Base(a.writes.path) == filepath.Base(other.writes.path) {
+		t.Errorf("it uses the other fleet's folders: %s and %s", a.rows.dir, a.writes.path)
+	}
 }
 
 func TestADataDirectoryThatCouldNotBeReadIsUsedOnceItCan(t *testing.T) {
@@ -72,7 +71,7 @@ func TestADataDirectoryThatCouldNotBeReadIsUsedOnceItCan(t *testing.T) {
 	end(first)
 	a := startUnreadable(t, first.cfg)
 	eventually(t, a, "the faults are gone", func() bool { return !hasProblem(a, "log_unsaved") && !hasProblem(a, "rows_unsaved") })
-	if !a.rows.store.IsListed() {
+	if !a.rows.store.IsListed() || filepath.Base(a.rows.dir) != filepath.Base(first.rows.dir) {
 		t.Error("its rows are not listed")
 	}
 }

@@ -2,8 +2,7 @@ package agent
 
 import (
 	"errors"
-	"fmt"
-	"path/filepath"
+	"regexp"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -17,13 +16,13 @@ import (
 )
 
 const (
-	// logName is the write log's folder in the data directory.
-	logName = "log"
 	// A receipt waits logWait for the disk to take its write, or syncWait if it is to say that the write is saved.
 	logWait, syncWait = 500 * time.Millisecond, 5 * time.Second
 	// rowWait is how long a row waits for its writes to be synced before it is sent.
 	rowWait = time.Second
 )
+
+var logFolders = store.FleetFolders{Prefix: "log-", Numbered: regexp.MustCompile(`^log(\.\d+)?$`), Link: "log"}
 
 // writeLog does the log's work on disk. One goroutine writes and another syncs, so a receipt waits for no sync that it did not ask for.
 type writeLog struct {
@@ -58,10 +57,7 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 		return nil
 	}
 	// A log of another network, key or epoch length stays as it is, since that may yet be put right.
-	l.path = filepath.Join(dataDir, logName)
-	for nth := 2; l.isForeign(); nth++ {
-		l.path = filepath.Join(dataDir, fmt.Sprint(logName, ".", nth))
-	}
+	l.path, _ = logFolders.Choose(dataDir, l.fleet())
 	l.dir = store.NewDir(l.path)
 	l.files.Dir, l.Log = l.dir, wal.New(&l.files)
 	book, err := own.Open(own.Config{
@@ -76,11 +72,6 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 	outdate(l.rekeyed)
 	l.Hurry() // so that the folder says whose it is before it has a row
 	return book
-}
-
-func (l *writeLog) isForeign() bool {
-	_, err := store.Load(l.path, l.fleet(), func([]byte) error { return nil })
-	return errors.Is(err, store.ErrForeign)
 }
 
 // run returns once the node is done, and all is synced.

@@ -56,11 +56,15 @@ func TestAHungDiskHoldsUpOneReceiptAndIsUsedAgain(t *testing.T) {
 func TestTheLogOfAnotherFleetIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	dir, key := t.TempDir(), testtool.File(t, seal.NewKey())
-	for _, c := range []struct{ name, key, want string }{{"a", key, "log"}, {"a", testtool.File(t, seal.NewKey()), "log.2"}, {"renamed", key, "log"}} {
-		a := runStoppable(t, Config{Name: c.name, DataDir: dir, KeyFile: c.key}, nil)
+	logOf := func(name, key string) string {
+		a := runStoppable(t, Config{Name: name, DataDir: dir, KeyFile: key}, nil)
 		end(a.Agent)
-		if _, err := os.Stat(filepath.Join(dir, c.want, store.FileName)); err != nil || a.writes.path != filepath.Join(dir, c.want) {
-			t.Errorf("%s logs to %s, want %s: %v", c.name, a.writes.path, c.want, err)
-		}
+		_, err := os.Stat(filepath.Join(a.writes.path, store.FileName))
+		testtool.Must(t, err)
+		return a.writes.path
+	}
+	first, other, renamed := logOf("a", key), logOf("a", testtool.File(t, seal.NewKey())), logOf("renamed", key)
+	if logs, _ := filepath.Glob(filepath.Join(dir, "log-*")); first == other || first != renamed || len(logs) != 2 {
+		t.Errorf("a fleet logs to %s and then to %s, another to %s, and %q are left", first, renamed, other, logs)
 	}
 }

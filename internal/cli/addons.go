@@ -39,9 +39,9 @@ type starter func(ctx context.Context, h host) error
 // host is the running agent as an addon sees it.
 type host struct {
 	Sink local.Sink
-	// Receiptless is Sink for input whose sender hears nothing back, and Scraped for what the agent fetches.
-	Receiptless, Scraped local.Sink
-	Source               local.Source
+	// Receiptless is Sink for input whose sender hears nothing back.
+	Receiptless local.Sink
+	Source      local.Source
 	// View is Source for those who need the figures behind its answers.
 	View  *render.View
 	Heirs heirs
@@ -150,7 +150,7 @@ func scrapeAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 			return nil
 		}
 		cfg.Epoch, cfg.Scales, cfg.Rules = h.Epoch, *scales, relabel.Rules{DropLabels: h.DropLabels}
-		scraper, err := scrape.New(cfg, h.Scraped)
+		scraper, err := scrape.New(cfg, h.Sink)
 		if err != nil {
 			return err
 		}

@@ -107,9 +107,9 @@ func (o *agentOptions) declare(f *pflag.FlagSet) {
 	f.StringVar(&o.agent.Bind, "bind", fmt.Sprintf(":%d", agent.DefaultPort), "UDP `address` for gossip")
 	f.StringVar(&o.agent.Advertise, "advertise", "", "`address` at which peers reach this node (default: one of this machine's at which they are seen to)")
 	f.StringVar(&o.agent.DataDir, "data-dir", "", "`directory` that remembers the fleet across restarts; \"\" for none (default: one under ~/.local/state/peerstat)")
-	f.BoolVar(&o.agent.Ephemeral, "ephemeral", false, "the data directory is deleted after a stop, as a pod's emptyDir is, so a stop must find a peer for its data")
+	f.BoolVar(&o.agent.Ephemeral, "ephemeral", false, "the data directory is deleted after a stop, as a pod's emptyDir is, so a stop must find a peer for its data, and windows do not wait for this node to come back")
 	o.agent.MaxHistory = agent.DefaultMaxHistory
-	f.Var((*diskSize)(&o.agent.MaxHistory), "max-history", "most `size` on disk for this node's share of the 35 days of history; past it the oldest goes first")
+	f.Var((*diskSize)(&o.agent.MaxHistory), "max-history", "most `size` on disk for this node's share of the 35 days of history; past it old minutes go first, and whole hours stay")
 	f.DurationVar(&o.agent.Epoch, "epoch", 10*time.Second, "length of an epoch, 1s to 1h, the same on every node")
 	f.StringVar(&o.agent.Network, "network", "default", "`name` that keeps apart networks which share a key")
 	// --expect keeps a part that has lost all memory of the fleet from saying converged; no other gain was measured. It is off because a
@@ -235,7 +235,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	bind, advertise := node.Addresses()
 	var feeders sync.WaitGroup
 	h := host{
-		Sink: node, Receiptless: node.WithoutReceipts(), Scraped: node.ForScrapes(), Source: view, View: view, Heirs: node, Epoch: cfg.Epoch, Log: log, Mux: server.Mux,
+		Sink: node, Receiptless: node.WithoutReceipts(), Source: view, View: view, Heirs: node, Epoch: cfg.Epoch, Log: log, Mux: server.Mux,
 		Feeders: &feeders, Leavers: &leavers, DropLabels: o.dropLabels, Checking: o.check, Bind: bind,
 	}
 	if o.check {
@@ -247,8 +247,11 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		}
 	}
 	rules, err := alert.Load(o.alerts)
-	if err != nil || o.check {
+	if err != nil {
 		return err
+	}
+	if rules.Warn(log); o.check {
+		return nil
 	}
 	alerts := alert.New(alert.Host{Node: node, Epoch: cfg.Epoch, Engine: alert.Live(view)})
 	alerts.Use(rules)

@@ -30,6 +30,7 @@ func showAnswer(s *screen, a api.Answer, q query.Query) {
 		if w.Owed > 0 {
 			s.linef("Owed: %s; the window grows if their nodes deliver them", countOf(int(w.Owed), "node-epoch"))
 		}
+		showWaits(s, w)
 		if w.Unsettled != "" {
 			s.linef("From this node's live answers alone: %s", w.Unsettled)
 		}

@@ -30,14 +30,17 @@ SET@=MEMBER adds to a set, whose different members are counted.
 With --stdin or --follow, each line gives one observation of a distribution, whose quantiles
 are over all the fleet's observations. A --follow that is run again goes on where the last one ended.
 
-A FIELD is a word's number (7, or -1 for the last), a part of a word between slashes (10/5),
-or a key in a line of logfmt or JSON (rt, http.status). In --sum and --distribution it may
-end in a factor (rt*1000). A metric's name may end in labels of its own: 'requests[status,route=7]'.`,
+A FIELD is a key in a line of logfmt or JSON (rt, http.status), a word's number (7, or -1 for
+the last), a part of a word between slashes (10/5), or a name in an access log:
+  nginx, Apache  client user method path protocol status bytes referer agent
+  HAProxy        client frontend backend server method path protocol status bytes termination
+                 receive_ms queue_ms connect_ms response_ms total_ms
+Lines may come through syslog or a container runtime. In --sum and --distribution a FIELD may
+end in a factor (rt*1000). A metric's name may end in labels of its own: 'requests[status,route=path]'.`,
 		Example: `  peerstat record latency_ms=41.7 requests+=1290 users@=alice --label route=/cart
   printf '41.7\n38.2\n' | peerstat record --stdin request_ms
-  peerstat record --follow access.log request_ms --field -1 --scale 1000 \
-      --count-lines requests --label-field route=7,status=9
-  peerstat record --follow access.log --count-lines 'requests[status=9]' --sum 'bytes[route=7]=10'`,
+  peerstat record --follow access.log --count-lines 'requests[status]' --sum 'sent[route=path]=bytes'
+  peerstat record --follow haproxy.log request_ms --field total_ms --label-field backend,status`,
 	}
 	flags := cmd.Flags()
 	// --stdin and --follow record many lines from one process; the gain was not measured. They are off because the command would then wait

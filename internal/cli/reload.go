@@ -40,6 +40,7 @@ func (c *configured) load(flags *pflag.FlagSet) (err error) {
 		c.overruled = map[string]bool{}
 		flags.Visit(func(f *pflag.Flag) { c.overruled[f.Name] = true })
 	}
+	readListsByLine(flags) // A reload declares them anew, with no command.
 	if c.file, err = config.Read(c.path); err == nil {
 		c.values, c.skipped, err = c.file.Apply(flags, c.overruled)
 	}
@@ -77,6 +78,7 @@ func (r reloader) reload() {
 		r.node.Report("rules_reload_failed", fmt.Sprintf("the old rules stay in force: %v. Mend the file and send SIGHUP again", err))
 	} else {
 		r.node.Resolve("rules_reload_failed")
+		rules.Warn(r.log)
 		r.alerts.Use(rules)
 	}
 }

@@ -2,6 +2,7 @@ package cli
 
 // This file says what a flag means when it is given twice. A list gains the further values. Any other flag
 // refuses a second value, which would silently replace the first, unless it is a setting that may be overridden.
+// A list that is given with one entry a line is the same as one that is given once for each line.
 
 import (
 	"encoding/csv"
@@ -22,6 +23,7 @@ var overridable = []string{"name", "region", "network", "data-dir", "epoch", "ex
 // refuseRepeats guards the flags of a command's subcommands. A list is a pflag.SliceValue, or says in its usage that it is repeatable.
 func refuseRepeats(root *cobra.Command) {
 	for _, cmd := range root.Commands() {
+		readListsByLine(cmd.Flags())
 		cmd.Flags().VisitAll(func(f *pflag.Flag) {
 			if config.IsList(f) || f.NoOptDefVal != "" || cmd.Name() == "agent" && slices.Contains(overridable, f.Name) {
 				return
@@ -32,6 +34,51 @@ func refuseRepeats(root *cobra.Command) {
 			}
 		})
 	}
+}
+
+// readListsByLine has the lists take each line of a value. pflag's own would keep only the first, or take all for one entry.
+func readListsByLine(flags *pflag.FlagSet) {
+	flags.VisitAll(func(f *pflag.Flag) {
+		if list, ok := f.Value.(sliceValue); ok {
+			f.Value = byLine{list}
+			if f.DefValue == "[]" { // Only for its own types does pflag know that this is not worth showing.
+				f.DefValue = ""
+			}
+		}
+	})
+}
+
+type sliceValue interface {
+	pflag.Value
+	pflag.SliceValue
+}
+
+type byLine struct{ sliceValue }
+
+func (l byLine) Set(text string) error { return eachLine(text, l.sliceValue.Set) }
+
+// eachLine calls set with a text, or if that has several lines with each that is not blank or a comment. A selector in braces may span lines.
+func eachLine(text string, set func(string) error) error {
+	if !strings.ContainsAny(text, "\r\n") {
+		return set(text)
+	}
+	entry := ""
+	for line := range strings.FieldsFuncSeq(strings.TrimPrefix(text, "\ufeff"), func(r rune) bool { return r == '\r' || r == '\n' }) {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		if entry += line; strings.Count(entry, "{") > strings.Count(entry, "}") {
+			continue
+		}
+		if err := set(strings.TrimSuffix(entry, ",")); err != nil {
+			return err
+		}
+		entry = ""
+	}
+	if entry != "" {
+		return set(entry)
+	}
+	return nil
 }
 
 // single is a flag's value that can be given once.
@@ -51,7 +98,9 @@ func (s *single) Set(text string) error {
 // pairs is a flag's value of NAME=VALUE pairs, in which a name has one value. Several may be given at once, as a line of CSV.
 type pairs map[string]string
 
-func (p *pairs) Set(text string) (err error) {
+func (p *pairs) Set(text string) error { return eachLine(text, p.setLine) }
+
+func (p *pairs) setLine(text string) (err error) {
 	list := []string{strings.Trim(text, `"`)}
 	if strings.Count(text, "=") > 1 {
 		if list, err = csv.NewReader(strings.NewReader(text)).Read(); err != nil {

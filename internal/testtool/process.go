@@ -35,6 +35,7 @@ func Start(t testing.TB, cmd *exec.Cmd) *Process {
 	if !slices.ContainsFunc(cmd.Env, func(v string) bool { return strings.HasPrefix(v, "XDG_STATE_HOME="+os.TempDir()) }) {
 		cmd.Env = append(cmd.Environ(), "XDG_STATE_HOME="+t.TempDir())
 	}
+	watchStalls()
 	p := &Process{Cmd: cmd}
 	launched, err := launch.Start(cmd, &p.output)
 	Must(t, err)
@@ -90,15 +91,18 @@ func (p *Process) ExitCode(t testing.TB) int {
 	return p.ExitWithin(t, Patience)
 }
 
-// ExitWithin is ExitCode for a process that has promised to end within limit.
+// ExitWithin is ExitCode for a process that has promised to end within limit. Time in which the test could not look does not count.
 func (p *Process) ExitWithin(t testing.TB, limit time.Duration) int {
 	t.Helper()
-	select {
-	case <-p.Exited:
-	case <-time.After(limit):
-		t.Fatalf("%s has not exited after %v", p, limit)
+	for began, left := time.Now(), limit; left > 0; left = limit + Stalled(began) - time.Since(began) {
+		select {
+		case <-p.Exited:
+			return p.ProcessState.ExitCode()
+		case <-time.After(left):
+		}
 	}
-	return p.ProcessState.ExitCode()
+	t.Fatalf("%s has not exited after %v", p, limit)
+	return 0
 }
 
 // Await returns the last group of the pattern, once the process has printed it.

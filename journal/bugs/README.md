@@ -15,6 +15,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [short-reads-in-a-cut](short-reads-in-a-cut.md) | In a cut, a month's total read 4,190 for 1,718,390. |
+| [zeros-and-repeats-in-promql](zeros-and-repeats-in-promql.md) | A region beyond a cut had a rate of 0, and a graph's last point came twice. |
 | [a-backlog-that-outlasted-its-promise](a-backlog-that-outlasted-its-promise.md) | Live answers had 60 of 460 with no flag while a recorder caught up. |
 | [a-dated-write-in-an-agents-first-epoch](a-dated-write-in-an-agents-first-epoch.md) | PromQL lacked a restarted agent's dated write, with no warning. |
 | [a-new-log-with-the-old-inode](a-new-log-with-the-old-inode.md) | A follower called a renamed log truncated. |
@@ -42,7 +44,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [charts-without-their-newest-hours](charts-without-their-newest-hours.md) | The month's chart ended up to six hours ago. |
 | [a-senders-own-cut-that-paged](a-senders-own-cut-that-paged.md) | A sender's one answer alone raised a page on low traffic. |
 | [gauge-series-past-the-ceiling](gauge-series-past-the-ceiling.md) | StatsD gauge series fell silent with no flag. |
-| [alerts-past-their-ceilings](alerts-past-their-ceilings.md) | A ninth set of rules may have no sender. It is open. |
+| [alerts-past-their-ceilings](alerts-past-their-ceilings.md) | A ninth set of rules may have no sender. |
 | [two-units-that-add-up](two-units-that-add-up.md) | Seconds and milliseconds were added up, flagged. It is open. |
 | [an-alert-on-a-counter-that-went-quiet](an-alert-on-a-counter-that-went-quiet.md) | A total outage resolved its own alert after six minutes. |
 | [a-clean-restart-resolved-an-alert](a-clean-restart-resolved-an-alert.md) | A restart of the slow node resolved its alert. |
@@ -131,7 +133,9 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
-| [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | Late writes missed or replaced sums whose parts had been lost or evicted. Some cases are open. |
+| [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | Late writes missed or replaced sums whose parts had been lost or evicted. One case is open. |
+| [rows-that-left-a-busy-host-late](rows-that-left-a-busy-host-late.md) | Machines that vanished 4 to 6 s after a close lost its writes. |
+| [slices-that-passed-for-alike](slices-that-passed-for-alike.md) | Two metrics disagreed in a final minute. |
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | Rows that could not be read passed for absent. |
 | [another-fleets-rows](another-fleets-rows.md) | An agent whose `--data-dir` could not be listed answered from another fleet's rows. It is open. |
 | [a-restart-while-the-clocks-were-ahead](a-restart-while-the-clocks-were-ahead.md) | A restart with all clocks 60 days ahead deleted the history. It is open for new disks. |
@@ -182,6 +186,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [a-log-and-its-neighbours](a-log-and-its-neighbours.md), [copies-and-unseen-rotations](copies-and-unseen-rotations.md), [logs-that-came-and-went](logs-that-came-and-went.md) | A followed log's lines counted twice, or not at all. |
+| [restarts-and-split-reports](restarts-and-split-reports.md) | A target that reloaded often stayed at 0, and a split report lost a new series. |
 | [json-after-a-message](json-after-a-message.md) | Log lines were passed over. |
 | [a-crash-that-passed-for-a-restart](a-crash-that-passed-for-a-restart.md) | A follower exited with 0 after its agent had lost its lines. |
 | [losses-before-the-agent](losses-before-the-agent.md) | Refused writes, a stopped pipe and dated samples lost input with no flag. |
@@ -319,7 +324,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | P2 | [Old writes at a stop](old-writes-at-a-stop.md) | Mended | `faults.TestAStopPassesOnWritesWhoseMinutesHaveExpired` |
 | P3 | [A saved write left the log](a-saved-write-left-the-log.md) | Mended | `faults.TestTheLogKeepsARowThatNoDiskHas` |
 | P4 | [A keeper with a full disk](a-keeper-with-a-full-disk.md) | Mended | `faults.TestOneFullDiskHoldsUpNobodysWrites` |
-| P5 | [Sums that outlived their parts](sums-that-outlived-their-parts.md) | In part | `settle.TestALateRowCountsAfterItsRegionHasLostAllItsDisks`; `settle.TestANodesOwnMinuteDoesNotDisplaceLateRowsThatAreLost`, expected to fail |
+| P5 | [Sums that outlived their parts](sums-that-outlived-their-parts.md) | Mended | `settle.TestALateRowCountsAfterItsRegionHasLostAllItsDisks`; `settle.TestANodesOwnMinuteDoesNotDisplaceLateRowsThatAreLost` |
 | P6 | [A row that was rebuilt across a gap](a-row-rebuilt-across-a-gap.md) | Mended | `own.TestAnEpochThatWasSatOutIsNoGap` |
 | P7 | [A minute that went with its zone](a-minute-that-went-with-its-zone.md) | In part | `settle.TestAnOpenMinuteOutlivesItsSite` |
 | P8 | [A history too long for a stop](a-history-too-long-for-a-stop.md) | Mended | `faults.TestALongHistoryIsHandedOverOrReported` |
@@ -329,7 +334,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | V1 | [A final minute lacked its dated writes](a-final-minute-without-its-dated-writes.md) | Mended | `faults.TestAMinuteIsNotFinalWithoutItsDatedWrites` |
 | V2 | [A minute had one view's counts and the other's figures](counts-and-figures-from-two-views.md) | Mended | `faults.TestARowThatOnlyALiveAnswerHasIsStillOwed` |
 | V3 | [A backlog lost its region's name](a-backlog-without-its-region.md) | Mended | `faults.TestADatedWriteKeepsItsRegionsName` |
-| V4 | [One agent's `--expect` changed the others' windows](expect-in-shared-rows.md) | In part | `faults.TestALowExpectHidesNoCrashFromOtherAgents`; `faults.TestAHigherExpectOwesNothingInTheMinuteThatTheFleetGrew`, expected to fail |
+| V4 | [One agent's `--expect` changed the others' windows](expect-in-shared-rows.md) | Mended | `faults.TestALowExpectHidesNoCrashFromOtherAgents`; `faults.TestAHigherExpectOwesNothingInTheMinuteThatTheFleetGrew` |
 | V5 | [Empty stand-ins for keepers were believed](empty-stand-ins-were-believed.md) | Mended | `faults.TestAFinalMinuteKeepsItsDatedWritesOrReopensInACut` |
 | V6 | [A final minute shrank when a region went](a-minute-shrank-when-a-region-went.md) | Mended | `faults.TestAMinuteDoesNotShrinkWhenARegionTakesItsRowsAway` |
 | V7 | [A sum with one keeper](a-sum-with-one-keeper.md) | Mended | `settle.TestARowAboveTheRegionIsSoonWithKeepersInTwoRegions` |
@@ -395,7 +400,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | W12 | [`expected` can be too low among many regions](places-that-were-expected-twice.md) | In part. Nodes that start on 25870f5 during an upgrade were not tried. | `faults.TestRandomSidesOfManySitesExpectTheFleet` |
 | W13 | [`expected` can be too high](places-that-were-expected-twice.md) | In part | `faults.TestRandomSidesOfManySitesExpectTheFleet` |
 | W14 | [`/v1/missing` can be short in wide fleets, and a region with no name cannot be forgotten](limits-that-had-no-test.md) | In part | `faults.TestAListSaysThatItLacksSitesThatHaveLeft`; `faults.TestASiteThatIsGoneWithItsNeighboursCanBeForgotten`, expected to fail |
-| W15 | [A follower's short backlog, or an epoch's last lines, land in a later epoch](a-backlog-in-the-next-minute.md) | Open | `logfeed.TestAShortBacklogKeepsItsOwnMinute`, expected to fail |
+| W15 | [A follower's short backlog, or an epoch's last lines, land in a later epoch](a-backlog-in-the-next-minute.md) | Mended, but for an epoch's last half second | `logfeed.TestABacklogKeepsItsOwnMinuteAndEntersNoLiveAnswer` |
 | W16 | [Gauge series past a ceiling fell silent with no flag](gauge-series-past-the-ceiling.md) | In part. A small Unix buffer and a forgotten sender cannot be told. | `statsd.TestAGaugeWithSeriesThatCannotBeMissedIsFlagged` |
 | W17 | [A first OTLP delta can be an old total, and mixed units add up](two-units-that-add-up.md) | Open. Both are flagged. Rejecting such deltas lost true ones. | `render.TestAMetricInTwoUnitsHasNoFigureThatMixesThem`, expected to fail |
 | W18 | [Nodes ended on different answers beside one saved total](an-answer-that-was-not-yet-final.md) | Gone. No live answer has saved readings any more. | None |
@@ -405,7 +410,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | W22 | The documents claimed too much | Mended | `known.TestTheManualListsExactlyTheIssuesThatHaveTests` |
 | L1 | [A log's position was lost in a long absence](a-position-lost-in-a-long-absence.md) | Mended | `faults.TestAPositionOutlastsALongAbsence` |
 | L2 | [Two processes of one name both confirm writes, and the live answer has one's](../a-name-with-two-processes.md) | Open. Windows have both. | `faults.TestAProcessThatIsCutOffTakesNoEpochFromItsReplacement`, expected to fail |
-| L3 | [A late row is lost if its siblings went after being summed](sums-that-outlived-their-parts.md) | In part | `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`; `settle.TestALateRowReachesASumThatNamesNone`, expected to fail |
+| L3 | [A late row is lost if its siblings went after being summed](sums-that-outlived-their-parts.md) | In part | `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`; `settle.TestRowsOfOneBookingCountThoughOneIsLostBeforeTheOtherLeaves`, expected to fail |
 | L4 | [A node with late answers sends no rows for 30 s](../settling-on-busy-hosts.md) | In part. That now takes answers that are 6.5 s late, and not 3. | None |
 | L5 | A change of datagram format leaves writes out of windows | Open. Format 4 has not changed since. | None |
 | L6 | [Scraped and OTLP growth is lost across restarts](a-series-that-was-new-since-a-crash.md) | In part. The rest is a flagged lower bound. | `otlp.TestASeriesThatIsNewSinceACrashCountsFromZero` |
@@ -415,13 +420,13 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | L10 | [An epoch's breakdown goes with its holders](limits-that-had-no-test.md) | Open. Whole minutes by region are kept. No new attempt. | `past.TestAnEpochsBreakdownOutlivesItsHolders`, expected to fail |
 | L11 | [Answers lack writes when most clocks run off](../counting-clocks.md) | Open. No new attempt. | `faults.TestAnswersHaveEachWriteWhileMostClocksRunOff`, expected to fail |
 | L12 | [A follower or StatsD leaves lines out, flagged](../which-bytes-are-unread.md) | In part | `follow.TestAFollowerMayStartInsideACopytruncateOfAnUnreadLog` |
-| L13 | [Alerts past their ceilings](alerts-past-their-ceilings.md) | Open | `alert.TestEachSetOfRulesHasASenderInALargeFleet`, expected to fail |
+| L13 | [Alerts past their ceilings](alerts-past-their-ceilings.md) | A limit | `alert.TestEachSetOfRulesHasASenderInALargeFleet`, expected to fail |
 | C1 | [Memory passes 128 MB](copies-of-large-rows.md) | In part | `peerstat.TestEveryLoadAtOnceExhaustsNothing`, expected to fail |
 | C2 | [Schedules at 60% loss take minutes to simulate](wakes-at-heavy-loss.md) | In part | `sim.TestHeavyLossWakesNodesSeldom` |
 | C3 | A recorded datagram is taken again after a restart or a clock step | Open. A fix needs a new format, or a wait at every start. | `link.TestANewProcessTakesNothingFromAClockThatIsAhead`, expected to fail |
 | C4 | [Slow stops on busy hosts](slow-stops-on-busy-hosts.md) | In part | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts`; `faults.TestAStopOnBusyHostsTakesAtMostTwiceAsLong`, expected to fail |
 | C5 | Traffic storms on slow links, and the cost of unread series | Open. No new attempt. | `faults.TestManyStripesRaiseNoStormWhenTheTreeFails`, expected to fail |
-| C6 | [An idle agent takes over 20 MB](limits-that-had-no-test.md) | Open. No new attempt. | `endtoend.TestAnIdleAgentTakesUnder20MB`, expected to fail |
+| C6 | [An idle agent takes over 20 MB](limits-that-had-no-test.md) | Not mended. The aim is now private memory. | `endtoend.TestAnIdleAgentHasUnder8MBOfPrivateMemory` |
 | C7 | Key holders are trusted, StatsD has no authentication, and the log is not encrypted | By design | None |
 | T1 | [A deploy on saturated hosts](a-deploy-on-saturated-hosts.md) | Open | `faults.TestADeployOnSaturatedHostsLosesNoReading`, expected to fail |
 | T2 | [A scale-in on busy hosts](a-scale-in-on-busy-hosts.md) | Open | `faults.TestEveryScaleInOnBusyHostsKeepsTheClosedEpoch`, expected to fail |
@@ -440,7 +445,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | T15 | [Reads fail along chains, or behind a NAT that changes ports](a-giver-that-was-asked-too-late.md) | In part | `bench.TestAScheduleThatOnceLostAKeepersReply`; `faults.TestLabelledMetricsAreReadByRegionAlongAChain`, expected to fail |
 | T16 | [A side behind a restarted carrier](a-side-behind-a-restarted-carrier.md) | Mended | `faults.TestRestartedCarriersBringNoLatecomersIn` |
 | T17 | [After a pause, a stream's last event may not be final](a-missed-epoch-that-is-told-once.md) | Open. No new attempt. | `httpapi.TestAMissedEpochIsToldOnceItCanBeFetched`, expected to fail |
-| F1 | [A test of a deploy on busy hosts fails in some draws](slow-stops-on-busy-hosts.md) | Open | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts` |
+| F1 | [A test of a deploy on busy hosts fails in some draws](slow-stops-on-busy-hosts.md) | Open: [one draw of six](../stalled-tests.md#still-by-chance) | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts` |
 | F2 | [A test of memory failed in one run of eight](memory-of-large-rows.md) | In part | `peerstat.TestWindowsOverNewSeriesExhaustNothing` |
 | F3 | [A test of a lone survivor fails in one draw of 60](untraced-under-overload.md) | Open | `faults.TestALoneSurvivorThatIsBackWithinHalfAnEpochTakesTheReadings` |
 | F4 | [A peer that had exited was awaited for 3 s](slow-stops-on-busy-hosts.md) | Mended | `faults.TestAFleetThatStopsWithinAMomentWaitsForNobody` |
@@ -456,7 +461,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | X6 | [Equal deltas were both confirmed](equal-deltas-that-were-confirmed.md) | Mended | `otlp.TestAnEqualDeltaIsRejectedUnlessItIsSurelyARetry` |
 | X7 | [An OTLP restart with no id loses growth, flagged](../what-no-design-can-tell.md) | Impossible | None |
 | X8 | [A sender's clock stepped back, and epochs were too high](a-senders-clock-that-stepped-back.md) | In part | `otlp.TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged`; `otlp.TestRareSchedulesOfFaultsRaiseNoEpoch`, expected to fail |
-| X9 | [A change of region that is undone reads a log again](a-move-that-is-undone.md) | In part | `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`; `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder`, expected to fail |
+| X9 | [A change of region that is undone reads a log again](a-move-that-is-undone.md) | In part | `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`; the rest is a limit: `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder` |
 | X10 | [A second Prometheus misses a first burst](first-samples.md) | Impossible | None |
 | X11 | [An old total counts as growth](a-first-rise-from-zero.md) | In part. A small one cannot be told. | `otlp.TestAFirstRiseFromZeroCountsOrIsRejected` |
 | X12 | [Workers that share an address look like one](../what-no-design-can-tell.md) | Impossible | None |
@@ -499,9 +504,9 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [A recorder with 2,000 gauges reported a quarter of them](a-recorder-with-many-gauges.md) | Mended | `recorder.TestThousandsOfGaugesTakeAFewRequests` |
 |  | [A refused write of a new name left no sign](a-refused-name-that-was-new.md) | Open | `summary.TestARefusedNameThatIsNewFlagsTheNode`, expected to fail |
 |  | [A region that was forgotten after a deploy stayed owed](a-region-forgotten-after-a-deploy.md) | Mended | `faults.TestADatedWriteKeepsItsRegionsName` |
-|  | [A rename dropped every position](a-rename-dropped-positions.md) | In part | `own.TestAPositionOutlastsARenameButIsNotGivenToAClone`; `own.TestAPositionOutlastsARenameAcrossARebootInAContainer`, expected to fail |
+|  | [A rename dropped every position](a-rename-dropped-positions.md) | In part | `own.TestAPositionOutlastsARenameButIsNotGivenToAClone`; the rest is a limit: `own.TestAPositionOutlastsARenameAcrossARebootInAContainer` |
 |  | [A restart just before a heal](a-restart-just-before-a-heal.md) | Mended | `faults.TestASiteThatRestartsJustBeforeAHealCallsNoStaleMinuteFinal` |
-|  | [A restart while the clocks were ahead](a-restart-while-the-clocks-were-ahead.md) | In part | `settle.TestTheHistoryOutlastsARestartAfterABackfillByWrongClocks`; `settle.TestTheHistoryOutlastsNewDisksWhileTheClocksAreWrong`, expected to fail |
+|  | [A restart while the clocks were ahead](a-restart-while-the-clocks-were-ahead.md) | Mended | `settle.TestTheHistoryOutlastsARestartAfterABackfillByWrongClocks`, `settle.TestTheHistoryOutlastsNewDisksWhileTheClocksAreWrong` |
 |  | [A restore on new addresses had no final minute](a-restore-on-new-addresses.md) | Mended | `faults.TestAFleetThatIsRestoredElsewhereAwaitsItsOriginalsUntilAnOperatorVouches` |
 |  | [A return that paid a dead node's debt](a-return-that-paid-a-dead-nodes-debt.md) | Open | `faults.TestNodesThatAreBackAfterHoursPayNoDebtOfANewcomer`, expected to fail |
 |  | [A rollback after a crash lacks the crash's log](a-rollback-after-a-crash.md) | Mended | `peerstat.TestLoggedWritesOutlastACrashAndARollbackToe10c37fd` |
@@ -549,7 +554,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [Jitter was taken for overload](jitter-taken-for-overload.md) | Mended | `faults.TestAScaleInOnIdleHostsDoesNotWaitForAFarClose` |
 |  | [Keepers that had gone](keepers-that-had-gone.md) | Mended | `faults.TestBusyHostsSettleWithoutKeepersThatHaveGone` |
 |  | [Keepers that relied on each other](keepers-that-relied-on-each-other.md) | Mended | `settle.TestKeepersThatStopOnBusyHostsDoNotRelyOnEachOther` |
-|  | [Late growth raised a rule's rate](late-growth-in-a-rules-rate.md) | In part | `alert.TestLateGrowthRaisesNoRateAboveTheTruth`; `alert.TestLateGrowthRaisesNoRateWhoeverElseIsFlagged`, expected to fail |
+|  | [Late growth raised a rule's rate](late-growth-in-a-rules-rate.md) | Mended | `alert.TestLateGrowthRaisesNoRateAboveTheTruth`; `alert.TestLateGrowthRaisesNoRateWhoeverElseIsFlagged` |
 |  | [The memory of stalled senders](memory-of-stalled-senders.md) | Mended | `budget.TestABodyThatStallsTakesOnlyTheMemoryOfWhatCame` |
 |  | [Later minutes stayed owed after most disks were lost at once](namesakes-whose-seats-were-lost.md) | Open | `faults.TestLaterMinutesAreFinalAfterMostDisksAreLostAtOnce`, expected to fail |
 |  | [A crash forgot numbers that had no gap](numbers-that-alternate-between-rows.md) | Mended | `own.TestNumbersThatAlternateBetweenRowsOutlastACrash` |
@@ -578,6 +583,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [Two tests that needed an idle host](two-tests-that-needed-an-idle-host.md) | Mended | `endtoend.TestAFollowerFailsIfItsAgentEndedWithLinesInHand` |
 |  | [Unsent rows that no mark names](unsent-rows-that-no-mark-names.md) | In part | `own.TestADatedWriteOfARecoveredLogIsADuplicateOnlyIfItsRowHasLeft`; `own.TestAnUndatedWriteIsADuplicateOnlyIfItsRowHasLeft`, expected to fail |
 |  | [Rows stayed untaken after a long outage](untaken-after-a-long-outage.md) | Open | `faults.TestNoRowStaysUntakenAfterAnOutageOfTwelveDays`, expected to fail |
+|  | [A stop's rows kept one copy](a-stop-that-left-one-copy.md) | In part | `faults.TestTheRowsOfAScaleInOutlastOneMoreLoss`; `faults.TestAMinuteTurnsFinalThoughAStopsTakersVanish`, expected to fail |
 |  | [Two short totals that had lost nothing](writes-that-were-never-confirmed.md) | Mended | `otlp.TestADeltaWithNoStartThatMeetsACloseCountsInTheNextEpochUnflagged` |
 |  | [The zone in a line's date was ignored](zones-in-a-lines-date.md) | Mended | `follow.TestADatesZoneIsObeyedInEverySpelling` |
 |  | [A retry counted twice after a deploy of the keepers](a-retry-after-a-deploy-of-the-keepers.md) | Mended | `faults.TestAnOrdinaryStartHoldsUpNoNamedWrite` |

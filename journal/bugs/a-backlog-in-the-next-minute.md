@@ -1,15 +1,23 @@
-# A follower's backlog seemed lost, and was in the next minute
+## Mended: a line that has missed its epoch is a dated write
 
-`TestAFollowerResumesThroughKillsAndRotations` failed once, with 4,010 of 4,320 lines in its window.
+The rule above had three cases: a short wait went into the open epoch, a pause went to the present time, and a long wait to its own minute.
+The first did harm once an agent on an empty disk had waited 120 s for its positions: one live epoch gave 4,365 lines a second for 2,400. That agent had also called itself ready for a rollout after 18 s, and shown no problem.
 
-The first guesses were a kill before the first position was synced, and a rotation while a backlog was held. Both were wrong.
-The test writes 396 lines a second, so 310 lines are the 800 ms for which its last round leaves the log unread. The last agent started at 15:49:59.05 and sat out that second.
-So the backlog counted in the epoch of 15:50:00, flagged, as the manual says. The test had fixed its window's end at 15:50:00 as soon as it had started the last follower. That fails about one run in sixty.
+Now every line that has missed its epoch is dated. The request's new field `late` has the agent put a copy beside the open epoch's figures, as OTLP's [late growth](../late-growth.md) does, so totals lose nothing at a restart. The copy is made only if the number is new. It needed a late kind for distributions.
 
-The window's end now moves on with the clock, and `TestABacklogThatCrossesTheEndOfAMinuteCountsOnce` starts the agent in second 59 on purpose.
+| Option, not built | Why not |
+| --- | --- |
+| Dated writes alone | Each restart would take an epoch or two of lines from the totals for Prometheus. |
+| A copy for any dated write that has a promise, with no new field | An hour of undated lines is dated now, and would be a burst in the totals. |
+| Count new lines at once under a second id, and the gap once the position is known | Two positions for one log, which must agree through a second crash. The agent says instead that it is not ready. |
 
-The product could instead put a short backlog in its own minute. But such lines would then only settle, so every restart of an agent would take them from live answers and from `peerstat_fleet_total`.
-And lines with no date have no minute of their own.
+A follower now waits for an epoch that counts its node before it sends a backlog, since the copy would be lost in the epoch of a start.
+Lines with no date have no minute of their own, if they are read in a later one. Those still count at the present time, flagged.
 
-That stays **open**, and no fix has been built. OTLP's [late growth](../late-growth.md) has the cure: a dated write for windows, and a copy for totals. But a follower writes through the HTTP API, which has no such copy, and the two would need one number and one position.
-`logfeed.TestAShortBacklogKeepsItsOwnMinute` is expected to fail. A line of an epoch's last half second may also count in the next, with no flag, which has no test.
+**Tests.** `logfeed.TestABacklogKeepsItsOwnMinuteAndEntersNoLiveAnswer`, `endtoend.TestAnAgentThatAwaitsItsPositionsIsNotReadyAndSaysWhy`.
+
+**Measured,** on four real agents with 5,800 lines a second in the CRI's format, some in parts, and a rotation every 7 s. Through 3 kills, 5 stops and 11 pauses, windows had all 1,005,116 lines once, and no epoch had over 1.5% more than was written in it.
+An agent on an empty disk, with another node down, was not ready for 121 s and said why. Its backlog then raised no epoch. The 5 s of lines that its crash took with the disk were lost, and flagged.
+`late` also says from when to when the lines were written. After a follower had been away for 45 s, a rule at 130 lines a second fired on ac96335f for a true 100, and now does not.
+
+**Cost.** A window gets a backlog when its minute settles, which was 29 s after the minute's end, where a live answer brought it at once. Until then the window is short, `incomplete` and not `final`.

@@ -39,4 +39,4 @@ To flag or refuse the untouched folder, its process needs some sign that another
 A follower that runs through both changes needs no sign, since it goes back by 10 s at most.
 
 **Tests.** `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`, `TestAChangeThatIsUndoneWithItsFolderKeepsThePosition`, `TestAPossibleCloneCostsItsOriginalNoPosition`, `TestACloneOfAStoppedNodeCostsItNoBacklog` and `TestTheKeepersOfAFormerIDAreAskedUntilTheyReply`.
-`TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder` and `TestAPositionIsNotGivenOnceAnotherIDHasReadOnOnAnUnknownMachine` are expected to fail.
+`TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder` and `TestAPositionIsNotGivenOnceAnotherIDHasReadOnOnAnUnknownMachine` hold what no design avoids, as [the limits](../../docs/limits.md#what-no-design-can-tell) state it.

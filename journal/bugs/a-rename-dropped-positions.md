@@ -9,6 +9,6 @@ A reboot changes the seat, so the table also has its machine: the bound address 
 With a new boot id and 20 s of downtime, a real follower counted 997 of 1,097 lines before, and all of them after. Where no card is seen, a rename across a reboot still drops the positions, and a follower says so.
 
 **What stays open.** Such a container has the same files, a new boot and a new name, and so has a clone of its disk on another host. The address of its card, its host name and `/etc/machine-id` come with the image or from the runtime, so none tells the two apart.
-Giving the position to both would have a clone skip its own input with no sign, which is worse than a gap that the follower reports. `TestAPositionOutlastsARenameAcrossARebootInAContainer` is expected to fail.
+Giving the position to both would have a clone skip its own input with no sign, which is worse than a gap that the follower reports. `TestAPositionOutlastsARenameAcrossARebootInAContainer` holds that as [a limit](../../docs/limits.md#what-no-design-can-tell).
 
 `TestAPositionOutlastsARenameButIsNotGivenToAClone` shows both sides, and `TestAChangeThatIsUndoneWithItsFolderKeepsThePosition` the reboot.

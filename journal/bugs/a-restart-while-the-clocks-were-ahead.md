@@ -19,10 +19,10 @@ The first version counted every stored hour. An independent test of it dated 12 
 
 We did not save the count instead. Folders of e10c37fd have none, so this rule would be needed beside it.
 
-**What is left.** A node on an empty disk takes its first answer's time, and so refuses its peers' old rows. If all are replaced, those are lost. A mend needs peers to tell each other their counts, and was not built.
+**New disks.** A node on an empty disk took its first answer's time, and so refused its peers' old rows. A check now says by how many hours its sender ages behind its clock, and a keeper of the history follows that, unless it has hours from the time between. Without that exception, one node that had been away for weeks would stop the keepers' ageing. A reply would come too late: the first offer follows the first check, and a refused row is not offered again. Processes' hours on new disks still go.
 A jump of under eight days still ages the rows at a restart, and costs as many of the oldest days.
 
 **Tests.** `TestTheHistoryOutlastsARestartAfterAnHourOfWrongClocks` and `TestAYoungFleetKeepsItsMinutesThoughItStartsWithWrongClocks` in `settle`. The first passed without the fix until its writes were made 12 days old, since a node keeps its own recent hours.
-`TestTheHistoryOutlastsNewDisksWhileTheClocksAreWrong` is expected to fail.
+`TestTheHistoryOutlastsNewDisksWhileTheClocksAreWrong` has the new disks.
 
 **Cost.** After a real outage of over eight days, rows may outstay their 35 days by up to 11 hours of running.

@@ -1,6 +1,6 @@
 # Alerts past their ceilings
 
-**Found by** a review of the manual's limits. It is **open**, and no fix has been built.
+**Found by** a review of the manual's limits. Both ceilings are now stated limits, and the agents report each. Only the first was reported.
 
 A total has room for the lots of eight sets of rules. Of further sets, about 64 nodes of the fleet send, so a small set in a large fleet may have no sender. Its agents report `alert_configs_differ`.
 
@@ -12,4 +12,4 @@ A total has room for the lots of eight sets of rules. Of further sets, about 64 
 
 A note has room for about 100 alerts. Only the senders know the others, so if all three are lost, their `for` starts over. It could be worked out from the last hour's answers, at the cost of evaluating each rule for every epoch of its `for`.
 
-`alert.TestEachSetOfRulesHasASenderInALargeFleet` and `TestManyPendingAlertsOutliveAllTheirSenders` are expected to fail.
+`alert.TestEachSetOfRulesHasASenderInALargeFleet` and `TestManyPendingAlertsOutliveAllTheirSenders` show the limits, and `TestSendersReportAlertsThatFindNoRoom` the report.

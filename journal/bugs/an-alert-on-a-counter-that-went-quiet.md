@@ -28,4 +28,5 @@ That test also found that `changes(x[1m]) == 0` held for one epoch only. `change
 
 The tests are `alert.TestAnAlertOnLowTrafficOutlastsALongSilence`, `TestARetiredCounterKeepsNoAlertForGoodThatDoesNotNameIt` and `TestAQuietCounterKeepsNoAlertOnHighTraffic`.
 
-**Still open.** A dead route and a retired one give the same writes, so any limit is wrong for one of them. `alert.TestAnAlertThatDoesNotNameItsQuietCounterOutlastsAnHour` is expected to fail.
+**A limit.** A dead route and a retired one give the same writes, so any limit is wrong for one of them. `alert.TestAnAlertThatDoesNotNameItsQuietCounterOutlastsAnHour` shows it.
+An agent now warns when it loads such a rule: one that holds for a low total, and takes `min`, `avg` or a quantile before that or drops labels after it.

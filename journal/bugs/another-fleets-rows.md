@@ -7,8 +7,6 @@ With the mode 0000, put right 50 s later, it had them too. Back on the first key
 
 **Cause.** A failure to list the directory passed for an empty one, and a stamp that could not be read for the fleet's own. So the agent took `rows-1` and `log`.
 
-**It is open.** `agent.TestADataDirectoryThatCouldNotBeReadGivesNoOtherFleetsFolders` is expected to fail.
-
 **What was tried, and undone.** 42d225e3 made such a choice a guess. Nothing in that folder was read, written or stamped until the same search succeeded and found it again. That kept the two fleets apart on real agents.
 An independent test of the fix then found three faults, in 3 runs of 3 where it counted them:
 
@@ -20,5 +18,13 @@ An independent test of the fix then found three faults, in 3 runs of 3 where it 
 
 The first takes one ordinary mistake, and the bug takes two fleets in one directory and a fault. So we undid the fix.
 
-**Not tried.** A guess could be judged by every key that the process has held, and apply only to a directory that cannot be listed.
-To refuse the start is simpler. But a bad disk would then take its node out of every answer, and so would a volume with the wrong owner, with which agents run today.
+**The mend.** A folder's name is now a hash of its fleet, so an agent that can read nothing still knows which path is its own. It guesses nothing and waits for nothing, and a volume that is mounted late is covered too.
+A start that can read the stamps renames the fleet's folder, which brings along those of earlier releases and of earlier keys. `store.FleetFolders` replaces the two searches, of the log and of the rows.
+
+**What is left.** If the first start after an upgrade or a rotation of keys cannot read the directory, it makes a second folder. Later starts use the older one, so what only the second had stays owed.
+
+**Argued, and not built.**
+
+- Links with the fleet's name beside the old folders would have kept the names `log` and `rows-1`. But a link dangles when its folder is deleted, and some file systems have none.
+- A random name for a guess hides the fleet's own log whenever the guess was right, which is nearly always.
+- To refuse the start is simpler. But a bad disk would then take its node out of every answer.

@@ -11,4 +11,5 @@ The cost is that after a restart, a window of over an hour ago is no longer owed
 A tester of this fix found that a window which spanned a scale-out and the higher setting owed nodes for the time before both. `faults.TestAHigherExpectOwesNothingFromBeforeTheFleetGrew` shows it.
 We tried owing such a window only if it never expected so many. Another tester then read 1 of 2,001 as `final` while a site restarted inside a cut, so that was undone. `faults.TestAWindowThatBeganBeforeItsAgentsExpectAwaitsASiteInACut` guards against it.
 A reader now fetches the counts from the setting's first minute on, and owes only those. That is one more small read. To split the whole window would leave a first part with no rows, and never final, where it began before the fleet.
-It stays **open** within that one minute, or its hour once minutes have expired, since rows of the history do not keep epochs apart. `faults.TestAHigherExpectOwesNothingInTheMinuteThatTheFleetGrew` is expected to fail.
+Rows of the history do not keep epochs apart, so that one minute stayed owed, or its hour once minutes had expired. It is now skipped if the fleet expected so many in any of its epochs.
+To skip it always would make a new fleet's first minute final while a site is cut off. `faults.TestAHigherExpectOwesNothingInTheMinuteThatTheFleetGrew` shows it.

@@ -14,6 +14,16 @@ On real agents 74 of the 240 retries were then duplicates, and the window had 24
 
 `TestADatedWriteIsADuplicateOnlyIfItsRowHasLeft` shows it. The finder also saw `step=1m` lack more minutes than the window did, which has not been traced.
 
+## Undated writes after a cut
+
+The newest minute leaves first after a cut, with the numbers of all earlier writes. So marks now name untaken rows of undated writes too, but for the row that they ride in. A calm day's marks do not grow.
+
+A patch of 14 lines passed the unit test, and was wrong. It looked rows up by their minute, but real keepers give one row for each boot unless a read has a step. It would have taken every such write for lost, and counted its retry twice.
+The process now reads the hours and then the minutes that the marks name. If an hour weighs more than its minutes, those have expired, and a retry is refused since nobody can say.
+An isolated node would have listed a run for each feeder and epoch without end. Past 512, the oldest become one run for each feeder, whose retries are refused too.
+
+`TestAnUndatedWriteIsADuplicateOnlyIfItsRowHasLeft` shows the fault, and `TestRetriesAreKnownOnceTheMinutesOfACutHaveLeft` holds the reads against real keepers.
+
 ## A log's numbers were thrown away
 
 A node crashed with numbers 1 and 2 in its log, took 3 on another folder, and came back. The later mark replaced the log's account, so 1 and 2 counted again: 122 for 111, flagged.

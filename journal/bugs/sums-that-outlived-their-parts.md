@@ -105,10 +105,7 @@ A tester sent 1,800 dated writes of 24 counters into one past hour, among 6 agen
 The last two rows are of one run each. `faults.TestABackfillSendsUnderTwoKilobytesAWrite` is expected to fail.
 One boot for all the minutes that an epoch dates would need far fewer names. It was not tried: a late row's hour could then grow after it has been grafted or shed.
 
-## Still open
+## What replaced the grafts
 
-- A node's own minutes that come late are not grafted, and the window stays `owed`.
-- If the lost rows were all late ones, such a minute replaces their sum, unflagged: `settle.TestANodesOwnMinuteDoesNotDisplaceLateRowsThatAreLost`.
-- A sum of over 4,096 late rows, or of e10c37fd, takes no graft, and is not flagged: `settle.TestALateRowReachesASumThatNamesNone`.
-
-Both tests are expected to fail. A lasting flag would have to outweigh the sum, and so would stay on a whole one whose parts were only being refilled.
+Three cases stayed open: a node's own late minute displaced a sum of dated writes, and a sum of e10c37fd or of over 4,096 late rows took no graft.
+Dated writes now have [sums of their own](../sums-of-dated-writes.md), which ends those, and the grafts are gone. A node's own minutes that come late to a stranded sum still stay `owed`.

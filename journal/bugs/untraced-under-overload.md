@@ -4,6 +4,8 @@ None of these has a test yet.
 
 **Real agents that were [checked from outside](../black-box-audit.md#a-second-check-write-by-write),** on starved cores at c47f4c9c, left a minute owed until their run ended. It lacked no write. A successor that had started on a copy of a cut-off node's files was killed at a close.
 
+**A labelled answer had the right count and other sums,** once, in `TestShortAudit/short-overload` at 3e6ebd0d on a saturated machine. It counted 208, with `pool_ms` 5,512.9 for 5,472.7 and `calls15` 673,534 for 674,836. This may be a wrong figure: a stripe may have counted another set of nodes of the same size. Trace it before the rest.
+
 **Simulated fleets** showed these, and each answer said that it was short.
 
 - On the starved day with series, at 0d6794ca, one node missed epoch 5 of seed 91503. That made 34 whole epochs of 40, against 35 for 25870f5.
@@ -21,21 +23,33 @@ None of these has a test yet.
 - After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
 - With its clock 50 s behind, an OTLP sender's backlog landed a minute early after a crash, flagged.
 - A new region's first node was killed within 0.1 s of its first `saved` write. The minute was final at 0, and later had 1,000. The fleet had not heard of the node.
-- Two metrics disagreed in a final minute, in 1 of 603 checks under faults, in 5 of 1,315 under broken links, and twice in a deploy. With no fault none of 1,308 did. Slices are compared by their counts of rows, so two with different dated writes may pass for alike.
 - After all clocks stepped over six hours ahead, windows lacked earlier dated writes, and said `owed`.
 - Hours of a whole fleet's outage stayed owed when disks were replaced just after the restart.
-- After all others have left, the last node restarts into `not converged` and refuses writes, even with `--expect 1`. e10c37fd does the same.
 - With default folders, a rename onto a name that had one lost a dated write, once. A rename on the same folder loses seconds of OTLP growth, flagged.
-- While a certificate was half renewed, a SIGHUP revoked no token, and reported `http_reload_failed`.
-- A `count_over_time` subquery gave 9 in a graph and nothing as an instant query, in 1 of 3,182 comparisons.
-- By reading: a recorder that is told that its number is forgotten would use it again for ever, and `Feeder.Record` after `RecordThrough` blanks the position.
 - A window lacked 450 of 41,250 dated writes 25 s after a backfill, on a loaded core. It was exact later, and its `final` was not recorded.
 - A minute stayed owed after power cuts that overlapped disk errors, and after eight days down.
 - Identical undated lines through three rotations gave 510 of 1,010, flagged. e10c37fd gave 700 to 810.
 - After a clean stop of 73 s, a flagged window that began after the restart held all of that outage's OTLP growth.
 - On saturated cores the demo reported a changed final answer, 410 ms after the deadline. Its recorder may only have been late.
 
+**Repeated on real agents, and not mended:**
+
+- A window from before the fleet began has the writes that were dated to it, but never turns final, and waits for nobody.
+- After a crash and a start in place on an empty disk, `forget` is taken, but two minutes stay owed and name nobody. After a clean stop and a start on an old disk, `forget` gets 409.
+- After a crash and a rename on the same folder, later minutes wait for the old name, though its log is delivered.
+- `waiting_for.count` can be too high. With one node down it was the whole fleet for about 30 s after a minute's end.
+- An OTLP total that alternates between two values of an attribute gave 1,800 for 1,200, flagged.
+- With 16 MiB of history and 13 MB of rows a minute, minutes are evicted before they settle, and never turn final.
+
+**Seen once, with the present rule for windows:**
+
+- Dated writes had not left their node 8 to 13 s after the close.
+- A healthy node was left out of an answer after a late heal.
+- One draft of the send budgets expected 801 nodes of 800.
+
+**The checker has two gaps.** It bounds `written_off` and does not verify it exactly while hosts starve. And it takes any node that has lately run for a newcomer, so it would accept too many answers that are `partial` for lack of newcomers.
+
 **Some tests pass only in most runs or draws.**
 
 - These failed at a load of over 60 on 32 cores: the audits, whose stops then take over 3 s; and `TestInstrumentedServices`, whose Collector's histogram once had 970 of 1,000 in live answers. About 400 more runs of that did not repeat it.
-- `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` has failed with `-luck 5`.
+- `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` fails in many draws, on a slow read or stop. `TestTheRealDayIsCheap` is within 1% of its ceiling for settlement. Any change to the protocol draws both afresh.

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"peerstat/internal/testtool"
@@ -18,7 +19,7 @@ import (
 // TestShortAudit runs the short plans on real agents and demands clean records. It then plants
 // faults in copies of those records, and demands that each is found.
 func TestShortAudit(t *testing.T) {
-	testtool.Long(t)
+	defer beginPlaying(t)()
 	binary := build(t)
 	untested := slices.DeleteFunc(slices.Clone(judge.Promises), func(p judge.Promise) bool { return slices.Contains(beyondShort, p) })
 	for name, plants := range map[string][]plant{"short": plants, "short-labelled": labelledPlants, "short-overload": overloadPlants, "short-stops": stopPlants} {
@@ -28,6 +29,22 @@ func TestShortAudit(t *testing.T) {
 	if len(untested) > 0 {
 		t.Errorf("never tested: %q", untested)
 	}
+}
+
+// playing is held for reading by each test that has real agents. Judging planted faults would starve those, so it waits for them all.
+var playing sync.RWMutex
+
+// beginPlaying begins a test that plays plans, and returns what ends the play.
+func beginPlaying(t *testing.T) (end func()) {
+	testtool.Long(t)
+	t.Parallel()
+	playing.RLock()
+	return playing.RUnlock
+}
+
+func awaitPlays() {
+	playing.Lock()
+	defer playing.Unlock()
 }
 
 func build(t *testing.T) string {
@@ -44,7 +61,13 @@ func audit(t *testing.T, binary, name string, plants []plant) *judge.Report {
 	report, err := judge.Check(events, nil)
 	must(t, err)
 	if report.Violations() > 0 {
-		t.Errorf("%s: %d violations", name, report.Violations())
+		var late record.Micros
+		for _, e := range events {
+			if e.Usage != nil {
+				late = max(late, e.Usage.ProxyLate)
+			}
+		}
+		t.Errorf("%s: %d violations, on a machine that held datagrams up by at most %.3f s", name, report.Violations(), late.Seconds())
 		report.PrintViolations(t.Output())
 	}
 	if testing.Verbose() { // Otherwise one plan's tables would push the next failure out of a log that is cut short.
@@ -53,6 +76,7 @@ func audit(t *testing.T, binary, name string, plants []plant) *judge.Report {
 	for _, plant := range plants {
 		t.Run(plant.name, func(t *testing.T) {
 			t.Parallel()
+			awaitPlays()
 			f := &forgery{T: t, plan: plan, origin: events[0].Epoch, events: slices.Grow(slices.Clone(events), 8)} // so that pointers into it stay good
 			plant.forge(f)
 			forged, err := judge.Check(f.events, nil)

@@ -8,15 +8,13 @@ import (
 	"strings"
 	"testing"
 
-	"peerstat/internal/testtool"
 	"peerstat/lab/audit/judge"
 	"peerstat/lab/audit/record"
 )
 
 // TestSettlingAudit is TestShortAudit for the plan that waits for windows to heal.
 func TestSettlingAudit(t *testing.T) {
-	testtool.Long(t)
-	t.Parallel()
+	defer beginPlaying(t)()
 	report := audit(t, build(t), "short-settling", settledPlants)
 	if report.Tested[judge.Heals] == 0 {
 		t.Error("no window was read after the faults")
@@ -25,8 +23,7 @@ func TestSettlingAudit(t *testing.T) {
 
 // The plan is short-stops, with time to heal. No live answer has the epoch in which the whole fleet restarts.
 func TestSettlingAuditOfStops(t *testing.T) {
-	testtool.Long(t)
-	t.Parallel()
+	defer beginPlaying(t)()
 	report := audit(t, build(t), "short-stops-settling", []plant{
 		{"a stopped node's write is left out", judge.Heals, func(f *forgery) { f.changeSettled("by=region", "counters.requests.sum", f.pastDoubt(-1)) }},
 	})

@@ -36,6 +36,11 @@ func TestSettlingSchedulesWithDatedWrites(t *testing.T) {
 	wantSound(t, scenario.SettlingDated, "--mode settling-dated ", 1, 40)
 }
 
+func TestSettlingSchedulesInWhichNodesAgeOut(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, scenario.SettlingAgeing, "--mode settling-ageing ", 1, 12)
+}
+
 func TestSettlingSchedulesWithReadsOfSomeLabels(t *testing.T) {
 	testtool.Long(t)
 	wantSound(t, scenario.SettlingLabels, "--mode settling-labels ", 1, 4)

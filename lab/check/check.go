@@ -96,6 +96,8 @@ type checker struct {
 	agreed map[int64]int
 	// departures holds, for each node whose going the connected side agreed on, the first epoch that must not expect it.
 	departures []int64
+	// everCounted has the nodes that some answer of an epoch checked so far has counted.
+	everCounted map[ident.ID]bool
 	// coversOf has the covers of each epoch checked so far.
 	coversOf map[int64]map[Cover]set
 }
@@ -107,7 +109,7 @@ func newChecker(rec *Record) *checker {
 	c := &checker{
 		rec: rec, s: rec.Scenario,
 		namesakes: map[ident.ID][]int{}, steps: map[int][]scenario.Event{},
-		byEpoch: map[int64][]place{}, agreed: map[int64]int{}, coversOf: map[int64]map[Cover]set{},
+		byEpoch: map[int64][]place{}, agreed: map[int64]int{}, everCounted: map[ident.ID]bool{}, coversOf: map[int64]map[Cover]set{},
 	}
 	for i, p := range rec.Processes {
 		id := ident.Of(c.s.RegionName(p.Node), c.s.Nodes[p.Node].Name)
@@ -207,6 +209,7 @@ func (c *checker) check(epoch int64) *EpochReport {
 	}
 	e.judgeFigures()
 	e.checkSequences()
+	e.checkNewcomers()
 	e.checkConvergence()
 	e.checkReads()
 	e.checkOutlines()

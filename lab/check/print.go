@@ -119,6 +119,42 @@ func (r *Report) printEpochs(line func(string, ...any)) {
 			fmt.Sprintf("%.1f", e.Bytes.Datagrams), whole)
 	}
 	line("")
+	r.printDatagrams(line, shown)
+}
+
+// printDatagrams prints what a node sent from each close to the next, with a column for each common kind.
+func (r *Report) printDatagrams(line func(string, ...any), shown []*EpochReport) {
+	const rare = 0.05
+	peak := map[string]float64{}
+	for _, e := range shown {
+		for kind, sent := range e.Bytes.Leading {
+			peak[kind] = max(peak[kind], sent)
+		}
+	}
+	maps.DeleteFunc(peak, func(_ string, sent float64) bool { return sent < rare })
+	if len(peak) == 0 {
+		return
+	}
+	kinds, head := largestFirst(peak), ""
+	for _, kind := range kinds {
+		head += fmt.Sprintf(" %8s", kind)
+	}
+	line("datagrams per node, by the first message in each:")
+	line("%-9s %8s%s", "epoch", "all", head)
+	for _, e := range shown {
+		row := fmt.Sprintf("%-9d %8.1f", e.Epoch, e.Bytes.Datagrams)
+		for _, kind := range kinds {
+			row += fmt.Sprintf(" %8.1f", e.Bytes.Leading[kind])
+		}
+		line("%s", row)
+	}
+	line("")
+}
+
+func largestFirst(byKind map[string]float64) []string {
+	return slices.SortedFunc(maps.Keys(byKind), func(x, y string) int {
+		return cmp.Or(cmp.Compare(byKind[y], byKind[x]), cmp.Compare(x, y))
+	})
 }
 
 func (b Bytes) printKinds(line func(string, ...any)) {
@@ -126,9 +162,7 @@ func (b Bytes) printKinds(line func(string, ...any)) {
 		return
 	}
 	line("bytes per node per epoch, by kind, in %.1f datagrams; and the busiest node's:", b.Datagrams)
-	for _, kind := range slices.SortedFunc(maps.Keys(b.Kinds), func(x, y string) int {
-		return cmp.Or(cmp.Compare(b.Kinds[y], b.Kinds[x]), cmp.Compare(x, y))
-	}) {
+	for _, kind := range largestFirst(b.Kinds) {
 		line("  %-24s %9.0f %5.1f%% %12.0f", kind, b.Kinds[kind], 100*b.Kinds[kind]/b.Mean, b.BusiestKinds[kind])
 	}
 	if b.Overflowed > 0 {

@@ -68,6 +68,8 @@ type Process struct {
 	Audits  []*Audit
 	// Erased are the rows that were on no other disk, alone or in a sum of their region, when its own was emptied. Only the simulator sees them.
 	Erased []Row
+	// Heard has, by epoch, the machines whose processes it has heard directly while those had had no converged answer. Only the simulator sees that.
+	Heard map[int64][]int32
 	// Answers are all that it gave, in order of time, replacements too.
 	Answers []Answer
 }
@@ -107,6 +109,8 @@ type Answer struct {
 	Final    bool
 	// UnreachedSeeds says that the answer lists some, and so is partial whatever it counts.
 	UnreachedSeeds bool
+	// LacksNewcomers says that it is partial because the fleet has heard from many new nodes that it does not count.
+	LacksNewcomers bool
 	// Figures is nil when the status is NotConverged. Answers with equal figures
 	// should share the pointer: each pointer is checked once.
 	Figures *Figures
@@ -157,6 +161,9 @@ func (t *Traffic) Settle(node int, bytes int64) {
 // Envelope is the kind under which sealing and Headers are counted.
 const Envelope = "(seal, UDP, IP)"
 
+// Ack is the kind of a datagram that has only acknowledgements.
+const Ack = "ack"
+
 // Traffic is the bytes sent during one epoch, lost ones too, with sealing and Headers.
 type Traffic struct {
 	// Sent is indexed like Scenario.Nodes.
@@ -168,6 +175,8 @@ type Traffic struct {
 	Overflowed int64
 	// Kinds splits all Sent by kind of message, and Busiest the highest of them.
 	Kinds, Busiest map[string]int64
+	// Leading splits Datagrams by the first message in each that is no acknowledgement. Only the simulator counts it.
+	Leading map[string]int64
 	// Settling is like Sent for the datagrams that have only settlement's messages, which no other field counts.
 	// It ends at the last node that sent any.
 	Settling []int64

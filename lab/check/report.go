@@ -99,6 +99,8 @@ type Bytes struct {
 	Busiest int64
 	// Kinds splits Mean by kind of message, and BusiestKinds splits Busiest.
 	Kinds, BusiestKinds map[string]float64
+	// Leading splits Datagrams as in Traffic.
+	Leading map[string]float64
 	// Overflowed is how many datagrams found a link's queue full, in all.
 	Overflowed int64
 	// Settling and BusiestSettling are Mean and Busiest for settlement, whose bytes are in no other field.
@@ -191,7 +193,7 @@ func (rec *Record) bytes(first, last int64) Bytes {
 	whole := min(int64(len(rec.Traffic)), rec.Scenario.Calendar().At(rec.End))
 	windows := rec.Traffic[min(max(first+1, 0), whole):min(max(last+2, 0), whole)]
 	share := 1 / float64(cmp.Or(nodes*len(windows), 1))
-	b := Bytes{Kinds: map[string]float64{}, BusiestKinds: map[string]float64{}}
+	b := Bytes{Kinds: map[string]float64{}, BusiestKinds: map[string]float64{}, Leading: map[string]float64{}}
 	var busiest map[string]int64
 	for _, t := range windows {
 		for _, sent := range t.Sent {
@@ -206,6 +208,9 @@ func (rec *Record) bytes(first, last int64) Bytes {
 		b.Overflowed += t.Overflowed
 		b.CrossRegion += float64(t.CrossRegion) * share
 		b.Datagrams += float64(t.Datagrams) * share
+		for kind, sent := range t.Leading {
+			b.Leading[kind] += float64(sent) * share
+		}
 		for kind, sent := range t.Kinds {
 			b.Kinds[kind] += float64(sent) * share
 		}

@@ -112,7 +112,7 @@ func (e *epochCheck) checkForm(process int, a Answer, lately int) {
 	if a.Expected < counted || a.Expected > e.identities+e.clonesBy(a.At) {
 		e.fail(Expectation, "%s expects %d with %d counted and %d nodes ever started", e.name(process), a.Expected, counted, e.identities)
 	}
-	if enough := 10*counted >= 9*a.Expected && !a.UnreachedSeeds; a.Status != NotConverged && enough != (a.Status == Converged) {
+	if enough := 10*counted >= 9*a.Expected && !a.UnreachedSeeds && !a.LacksNewcomers; a.Status != NotConverged && enough != (a.Status == Converged) {
 		e.fail(Expectation, "%s says %q with %d counted of %d", e.name(process), a.Status, counted, a.Expected)
 	}
 	if a.UnreachedSeeds && e.hadReachedSeeds(process) {

@@ -14,6 +14,8 @@ const (
 	Heals       Rule = "two minutes after the last fault, windows have every write that survives"
 	NothingOwed Rule = "with every write settled, nothing is owed"
 	ShortShows  Rule = "a short window does not pass for whole"
+	WriteOffs   Rule = "a window counts just the nodes that were written off, and the writes that amend it"
+	Waits       Rule = "a window names whom it waits for, and turns final once nobody is awaited"
 )
 
 // Tally is one confirmed write of a scenario that tests settlement.
@@ -24,6 +26,8 @@ type Tally struct {
 	Value float64
 	// IsDated is set if it named its time, and IsAfterMinute if that minute had ended by then. No read can know that such a write is due.
 	IsDated, IsAfterMinute bool
+	// IsUnawaited is set if its receipt did not say that windows wait for it.
+	IsUnawaited bool
 }
 
 // Audit is what a process gave for a scenario.Audit.
@@ -46,6 +50,11 @@ type Window struct {
 	Counted, Expected, Missing int
 	Owed                       int64
 	Unsettled                  string
+	// Waits is set if it says that it waits for some nodes, and WaitingFor are those that it names.
+	Waits      bool
+	WaitingFor []Name
+	WrittenOff int
+	Amended    int64
 	Tallied
 	// Regions is nil unless they were asked for.
 	Regions map[string]Tallied
@@ -96,7 +105,7 @@ type settledCheck struct {
 // checkSettled tests every window of a scenario that tests settlement.
 func checkSettled(c *checker) *Report {
 	s, report := settledCheck{&epochCheck{checker: c, report: new(EpochReport)}, findLosses(c.rec)}, &Report{Notes: c.rec.Notes}
-	finals, due := map[span][3]int{}, 0
+	finals, due := map[span]Window{}, 0
 	type read struct {
 		*Audit
 		process int
@@ -112,9 +121,12 @@ func checkSettled(c *checker) *Report {
 		who, healed := s.name(a.process), a.At >= c.s.Settlement.Calm+scenario.HealFor
 		for _, w := range a.Windows {
 			s.epoch, report.Answers = w.Last, report.Answers+1
-			s.checkWindow(who, w, a.Minutes)
+			s.checkWindow(who, w, a.Minutes, healed)
+			if s.checkWaits(who, w); a.Minutes {
+				s.checkWriteOffs(who, w, healed)
+			}
 			if s.checkFinal(who, w, finals); w.Final && a.Minutes { // The ends of any other window are the node's own live answers.
-				finals[span{w.First, w.Last}] = w.counts()
+				finals[span{w.First, w.Last}] = w
 			}
 		}
 		if healed {
@@ -151,7 +163,7 @@ func (s settledCheck) writes(first, last int64, region string, byRegion bool) co
 }
 
 // checkWindow tests what holds at any time.
-func (s settledCheck) checkWindow(who string, w Window, minutes bool) {
+func (s settledCheck) checkWindow(who string, w Window, minutes, healed bool) {
 	all := s.writes(w.First, w.Last, "", false)
 	s.checkAtMost(who, w.Tallied, all)
 	if w.Nodes != nil && w.Values.Count == len(all.values) {
@@ -168,7 +180,7 @@ func (s settledCheck) checkWindow(who string, w Window, minutes bool) {
 		s.fail(Views, "%s has regions that add up to %v in a window of %v", who, sum, w.counts())
 	}
 	if minutes {
-		s.checkShort(who, w)
+		s.checkShort(who, w, healed)
 	}
 }
 
@@ -216,8 +228,8 @@ func (s settledCheck) checkHealed(who string, a *Audit) {
 		s.checkDistinct(who, w.Clients, want.safeClients, want.clients)
 		// A breakdown that lacks a lost write, which the fleet's figure has from a live answer, says so.
 		ownsUp := a.ByRegion && w.least() < len(want.values) && w.Status == Partial && w.Owed == 1
-		if w.Owed > 0 && !s.losses.vanished && !ownsUp {
-			s.fail(NothingOwed, "%s is owed %d node-epochs from epoch %d on", who, w.Owed, w.First)
+		if !ownsUp {
+			s.checkWaitsEnd(who, w, a)
 		}
 	}
 	if unread > 0 {

@@ -5,11 +5,16 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"net/netip"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
+	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -18,6 +23,7 @@ var (
 	coldNodes  = flag.Int("cold-nodes", 5000, "how many nodes BenchmarkColdStarts has")
 	coldSites  = flag.Int("cold-sites", 0, "in how many sites, if not the usual 40")
 	coldEpochs = flag.Int("cold-epochs", 13, "after how many epochs it ends")
+	coldCost   = flag.Duration("cold-cost", 100*time.Microsecond, "the CPU time of an event in BenchmarkJoining")
 	coldMbit   = flag.Float64("cold-mbit", 100, "what each link carries; a twentieth loads the seeds as twenty times the nodes would")
 )
 
@@ -40,6 +46,31 @@ func BenchmarkColdStarts(b *testing.B) {
 			}
 			f.until(f.Close(epoch) + s.Epoch/2)
 			fmt.Println(f.costOf(epoch))
+		}
+	}
+}
+
+// BenchmarkJoining starts a fleet within a second, on shared cores, and prints the datagrams that 100 nodes send until it is whole.
+func BenchmarkJoining(b *testing.B) {
+	for b.Loop() {
+		cpu := scenario.CPU{Cost: *coldCost, FromStart: true, Batch: true}
+		s := plan(b, scenario.Options{Nodes: *coldNodes, Sites: *coldSites, Day: scenario.Lossy, Bandwidth: new(*coldMbit * 1e6), CPU: cpu})
+		s.Launch = scenario.Span{From: 500 * ms, To: 1500 * ms}
+		f := startWith(b, s, sim.Options{Cores: runtime.GOMAXPROCS(0), Unchecked: true, NoContacts: true})
+		for epoch, whole := int64(0), 0; epoch < int64(*coldEpochs) && whole < len(f.all); epoch++ {
+			f.until(f.Close(epoch) + s.Epoch*9/10)
+			counted, converged := 0, 0
+			whole = 0
+			for _, m := range f.all {
+				if a := f.Answer(m, epoch); a.Total != nil {
+					whole, counted = whole+a.Total.Counted/len(f.all), max(counted, a.Total.Counted)
+					if a.Status == node.Converged {
+						converged++
+					}
+				}
+			}
+			fmt.Printf("epoch %d: counts up to %d, whole on %d, converged on %d; %.0f datagrams a node:%s\n",
+				epoch, counted, whole, converged, f.sentPerNode(epoch), largest(f.Record().Traffic[epoch].Leading, len(f.all)/100))
 		}
 	}
 }
@@ -69,6 +100,74 @@ func largest(kinds map[string]int64, unit int) (text string) {
 		text += fmt.Sprintf(" %s %d", name, kinds[name]/int64(unit))
 	}
 	return text
+}
+
+// sentPerNode returns how many datagrams that begin with some kinds of message, or with any, a node has sent in an epoch.
+func (f *fleet) sentPerNode(epoch int64, kinds ...string) (mean float64) {
+	for kind, n := range f.Record().Traffic[epoch].Leading {
+		if kinds == nil || slices.Contains(kinds, kind) {
+			mean += float64(n) / float64(len(f.all))
+		}
+	}
+	return mean
+}
+
+func TestJoiningTakesUnderSixtyDatagrams(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	f := startWith(t, plan(t, scenario.Options{Nodes: 1000, Day: scenario.Lossy}), sim.Options{Unchecked: true, NoContacts: true})
+	f.wantWhole(1, f.all)
+	kinds := []string{"hello", "welcome", "knock", "size", "swap", "contacts", "greet", "floors", "roster", "routed"}
+	// The second epoch's bare acknowledgements are mostly the tree's, so those of the roster are taken to be one for each message.
+	acks := f.sentPerNode(0, check.Ack) + f.sentPerNode(1, "floors", "roster", "routed")
+	if sent := f.sentPerNode(0, kinds...) + f.sentPerNode(1, kinds...) + acks; sent >= 60 {
+		t.Errorf("joining takes %.1f datagrams: %v, and then %v", sent, f.Record().Traffic[0].Leading, f.Record().Traffic[1].Leading)
+	}
+}
+
+// Among 200,000 nodes, a seed that answers 5,000 a second drops nine hellos in ten for about 13 s.
+func TestACrowdGetsThroughSeedsThatDropMostHellos(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	s := plan(t, scenario.Options{Nodes: 1500, Day: scenario.Lossy})
+	f := startWith(t, s, sim.Options{Unchecked: true, NoContacts: true, Cores: 2})
+	heal := f.Impair(scenario.LinkFault{From: scenario.Everyone(), To: scenario.Nodes(s.Seeds...), OneWay: true, Loss: 0.9})
+	f.until(14 * time.Second)
+	heal()
+	f.wantWhole(2, f.all)
+	f.check()
+}
+
+// Each seed takes 200 datagrams a second, so it needs as long as one that takes 27,000 would among 200,000 nodes.
+func TestACrowdGetsThroughSeedsThatAreShortOfCPU(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "A crowd that starts on slow hosts can miss its first answers", `epoch 2: #\d+ ends on 1[1-4]\d\d of`, func(t *testing.T) {
+		s := plan(t, scenario.Options{Nodes: 1500, Day: scenario.Lossy, CPU: scenario.CPU{Cost: 5 * ms, PerCore: 1, FromStart: true, Batch: true}})
+		f := startWith(t, s, sim.Options{Unchecked: true, NoContacts: true, Cores: 2})
+		f.wantWhole(2, f.all)
+	})
+}
+
+// The node has never heard of the holder, which has had no cause to greet it.
+func TestALinkThatOnlyItsFarEndKnowsOfIsFound(t *testing.T) {
+	t.Parallel()
+	s := plan(t, scenario.Options{Nodes: 150, Layout: scenario.Equal, Day: scenario.Lossy})
+	met := map[[2]netip.AddrPort]bool{}
+	f := startWith(t, s, sim.Options{Unchecked: true, Tap: func(_ time.Duration, from int, to netip.AddrPort, _ []byte) {
+		met[[2]netip.AddrPort{sim.Address(from), to}] = true
+	}})
+	f.until(f.midway(2))
+	lone := without(f.all, s.Seeds...)[0]
+	at := slices.IndexFunc(f.all, func(m int) bool {
+		return slices.Contains(f.Contacts(m), int32(lone)) && !slices.Contains(f.Contacts(lone), int32(m)) &&
+			!met[[2]netip.AddrPort{sim.Address(m), sim.Address(lone)}] && !slices.Contains(s.Seeds, m)
+	})
+	if at < 0 {
+		t.Fatal("every holder is known")
+	}
+	f.Impair(scenario.LinkFault{From: scenario.Nodes(lone), To: scenario.Nodes(without(f.all, lone, f.all[at])...), Loss: 1})
+	f.wantWhole(2, f.all)
 }
 
 func TestSeedsOnlyReferACrowdAndAreSparedRestarts(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"peerstat/lab/aim"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 // inDraws plays a schedule with one draw of its losses after another, until one fails.
@@ -29,9 +30,19 @@ func inDraws(draws uint64, schedule func() *scenario.Scenario) func(*testing.T) 
 func TestARestartedNodeFindsTheOneContactThatItReaches(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A restarted node that reaches only one contact can be slow to find it", `omits #46 `, inDraws(40, func() *scenario.Scenario {
-		return scenario.Shaped(9130406)
-	}))
+	const moved = 45
+	for draw := range uint64(12) {
+		s := inRegions(t, scenario.Options{Day: scenario.Lossy, Seed: draw}, 16, 16, 14)
+		successor := s.AddSpare(moved, 2)
+		f := startWith(t, s, sim.Options{Unchecked: true})
+		f.until(f.Close(7) - 100*ms) // It has saved all its contacts.
+		contacts := slices.DeleteFunc(f.Contacts(moved), func(m int32) bool { return slices.Contains(s.Seeds, int(m)) })
+		hub, others := int(contacts[int(draw)*len(contacts)/12]), without(f.all, moved)
+		f.Kill(moved)
+		f.Impair(scenario.LinkFault{From: scenario.Nodes(successor), To: scenario.Nodes(without(others, hub)...), Loss: 1})
+		f.Do(scenario.Event{Action: scenario.Start, Node: successor, Disk: scenario.SameDisk, DiskOf: moved})
+		f.wantWhole(8, append(others, successor))
+	}
 }
 
 // The root's region turns slow just after the close, and a node that was paused is back 4.8 s after it.

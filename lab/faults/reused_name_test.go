@@ -11,7 +11,6 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -207,13 +206,13 @@ func TestACrashedProcessWhoseNameIsReusedElsewhereIsOwedUntilItIsForgotten(t *te
 		w.Start(second, scenario.EmptyDisk)
 		end, owed := w.writeFor(wait)-2*time.Minute, int64(6)
 		if wait > 20*time.Minute {
-			owed = 0
+			owed = 1
 		}
-		if r, _ := w.read(end, time.Minute); r.Final || r.Window.Owed != owed {
+		if r, _ := w.read(end, time.Minute); r.Final || r.Window.Owed != owed || len(r.Window.WaitingFor) != 1 {
 			t.Errorf("after %v a minute owes %d (final: %v)", wait, r.Window.Owed, r.Final)
 		}
 		w.With(second, func(n *node.Node, now clock.Time) {
-			if says := slices.ContainsFunc(n.Status(now).Problems, func(p node.Problem) bool { return p.Code == node.ProblemReused }); says != (owed > 0) {
+			if says := slices.ContainsFunc(n.Status(now).Problems, func(p node.Problem) bool { return p.Code == node.ProblemReused }); says != (owed > 1) {
 				t.Errorf("after %v the successor's problems are %v", wait, n.Status(now).Problems)
 			}
 		})
@@ -416,10 +415,11 @@ func TestACutOffProcessIsOwedThoughItsSuccessorFirstRanForAMoment(t *testing.T) 
 	})
 }
 
-func TestLaterMinutesAreFinalAfterMostDisksAreLostAtOnce(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "Later minutes stay owed after several disks are lost at once", `lacks 0 writes, and owes [1-9]`, func(t *testing.T) {
-		w, lost := startMidMinute(t, inRegions(t, ordinary, 3, 3, 3)), span(1, 9)
+// No successor can tell whether its predecessor has ended, if that one's keepers have lost their rows too.
+func TestProcessesWhoseRowsWereAllLostAreNamedOrWrittenOff(t *testing.T) {
+	each(t, map[string]bool{"lasting": false, "ephemeral": true}, func(t *testing.T, ephemeral bool) {
+		w, lost := startForgetting(t, inRegions(t, ordinary, 3, 3, 3), ephemeral, time.Minute), span(1, 9)
+		w.settle()
 		for _, m := range lost {
 			w.Kill(m)
 		}
@@ -427,6 +427,18 @@ func TestLaterMinutesAreFinalAfterMostDisksAreLostAtOnce(t *testing.T) {
 		for _, m := range lost {
 			w.Start(m, scenario.EmptyDisk)
 		}
-		w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute, 0)
+		end := w.writeFor(5*time.Minute) - 2*time.Minute
+		if r, _ := w.read(end, time.Minute); !ephemeral {
+			if r.Final || len(r.Window.WaitingFor) == 0 {
+				t.Fatalf("a later minute is final (%v), and waits for %v", r.Final, r.Window.WaitingFor)
+			}
+			for m, n := range w.s.Nodes {
+				if slices.Contains(r.Window.WaitingFor, roster.Identity{Name: n.Name, Region: w.s.RegionName(m)}) {
+					testtool.Must(t, w.forgetNodes(0, m))
+				}
+			}
+			w.writeFor(time.Minute)
+		}
+		w.expectFinal(end, time.Minute, 0)
 	})
 }

@@ -139,7 +139,8 @@ func playBehindQueue(t *testing.T, seed uint64, epochs int64, capacity int) {
 
 func runBehindQueue(t *testing.T, seed uint64, epochs int64, capacity int) *fleet {
 	s := plan(t, scenario.Options{Seed: seed, Nodes: 200, Day: scenario.Lossy, Epochs: epochs})
-	f := startWith(t, s, sim.Options{Capacity: capacity})
+	s.Capacity = capacity
+	f := startWith(t, s, sim.Options{})
 	f.until(s.End())
 	return f
 }

@@ -10,7 +10,6 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -72,15 +71,10 @@ func TestASiteThatBootsBeforeItsUplinkLeavesNoFinalMinuteShort(t *testing.T) {
 			w.writeFor(time.Minute)
 			heal := w.restartIntoCut(site, scenario.SameDisk, spare)
 			meanwhile(w, site, spare)
-			w.expectFinal(w.writeFor(6*time.Minute)-3*time.Minute, time.Minute, 0)
-			w.With(site[0], func(n *node.Node, now clock.Time) {
-				if s := n.Status(now); s.Counted || !slices.ContainsFunc(s.Problems, func(p node.Problem) bool { return p.Code == node.ProblemSignedOff }) {
-					t.Errorf("the site's status is %+v", s)
-				}
-			})
-			heal()
-			w.writeFor(20 * time.Second)
-			w.expectWriters(4 + size)
+			w.expectAwaitedThroughCut(func() {
+				heal()
+				w.Start(spare, scenario.SameDisk)
+			}, 4+size)
 		}
 	})
 }
@@ -96,7 +90,7 @@ func (w *writers) expectWriters(nodes int) {
 
 func TestAFleetThatStoppedInTurnTakesWritesAgain(t *testing.T) {
 	each(t, map[string]struct{ back, writers int }{
-		"all are back": {12, 12}, "all but the last": {11, 11}, "too few": {8, 0},
+		"all are back": {12, 12}, "all but the last": {11, 11}, "two thirds": {8, 8},
 	}, func(t *testing.T, c struct{ back, writers int }) {
 		w := startMidMinute(t, inRegions(t, ordinary, 12))
 		for _, m := range w.all {
@@ -107,11 +101,7 @@ func TestAFleetThatStoppedInTurnTakesWritesAgain(t *testing.T) {
 			w.Start(m, scenario.SameDisk)
 		}
 		w.writeFor(w.s.Epoch)
-		if w.expectWriters(c.writers); c.writers == 0 {
-			testtool.Must(t, w.forgetNodes(0, span(c.back, 12)...))
-			w.writeFor(2 * w.s.Epoch)
-			w.expectWriters(c.back)
-		}
+		w.expectWriters(c.writers)
 	})
 }
 
@@ -132,21 +122,19 @@ func TestASiteThatRestartsInsideACutTakesWrites(t *testing.T) {
 
 func TestInputWithNoReceiptIsAwaitedFromASiteThatBootsBeforeItsUplink(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "StatsD at a site that stops cleanly and starts inside a cut is not awaited", `a final minute lacks 1 write`, func(t *testing.T) {
-		w := startMidMinute(t, inRegions(t, ordinary, 4, 3))
-		heal := w.restartIntoCut(span(4, 7), scenario.SameDisk)
-		end := w.writeFor(2*time.Minute) + time.Minute
-		w.writeWithoutReceipt(4)
-		w.writeFor(4 * time.Minute)
-		if r, lacks := w.read(end, time.Minute); r.Final && lacks > 0 {
-			t.Errorf("a final minute lacks %d write", lacks)
-		}
-		heal()
-		w.writeFor(3 * time.Minute)
-		if _, lacks := w.read(end, time.Minute); lacks > 0 {
-			known.Errorf(t, "the write is lost")
-		}
-	})
+	w := startMidMinute(t, inRegions(t, ordinary, 4, 3))
+	heal := w.restartIntoCut(span(4, 7), scenario.SameDisk)
+	end := w.writeFor(2*time.Minute) + time.Minute
+	w.writeWithoutReceipt(4)
+	w.writeFor(4 * time.Minute)
+	if r, lacks := w.read(end, time.Minute); r.Final && lacks > 0 {
+		t.Errorf("a final minute lacks %d write", lacks)
+	}
+	heal()
+	w.writeFor(3 * time.Minute)
+	if _, lacks := w.read(end, time.Minute); lacks > 0 {
+		t.Errorf("the write is lost")
+	}
 }
 
 func TestNewcomersDoNotHideNodesThatRestartIntoACut(t *testing.T) {

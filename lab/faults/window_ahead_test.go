@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -116,16 +115,35 @@ func TestMinutesAreFinalAgainAfterAllClocksHaveBeenBehind(t *testing.T) {
 }
 
 func TestACutOffNodeIsOwedInTheMinuteThatTheClocksComeBackTo(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "After all clocks have been ahead, a short window can be final", `a final minute lacks`, func(t *testing.T) {
+	each(t, map[string]int64{"its first epoch": 0, "its second": 1, "its third": 2}, func(t *testing.T, nth int64) {
 		w := startWriters(t, 0)
-		w.until(w.midway(12 - w.Base()%6))
+		w.until(w.midway(12 - w.Base()%6 + nth))
 		w.runAhead(spell{ahead: 3 * time.Minute})
 		end := w.writeFor(20*time.Second) + time.Minute
-		w.Cut(scenario.Nodes(reused))
+		heal := w.Cut(scenario.Nodes(reused))
 		w.writeFor(3 * time.Minute)
 		if r, lacks := w.read(end, time.Minute); r.Final && lacks > 0 {
 			t.Errorf("a final minute lacks %d writes", lacks)
 		}
+		heal()
+		w.writeFor(3 * time.Minute)
+		w.expectFinal(end, time.Minute, 0)
 	})
+}
+
+// The first step back dates the process's start by a wrong clock, which a peer confirms. The second dates it rightly again.
+func TestANodeDoesNotAwaitItselfAfterStepsOfItsClock(t *testing.T) {
+	t.Parallel()
+	for phase := range time.Duration(3) {
+		w := startMidMinute(t, inRegions(t, ordinary, 2, 2, 1))
+		w.until(w.Now() + 3*phase*time.Second)
+		for _, step := range []struct {
+			machine    int
+			by, lasted time.Duration
+		}{{4, -15, 5}, {3, -15, 14}, {4, 15, 10}, {3, 15, 20}, {3, 70, 4}, {3, -70, 0}} {
+			w.StepClock(step.machine, step.by*time.Second)
+			w.until(w.Now() + step.lasted*time.Second)
+		}
+		w.expectFinal(w.writeFor(4*time.Minute)-2*time.Minute, 4*time.Minute, 0)
+	}
 }

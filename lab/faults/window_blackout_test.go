@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -13,19 +12,20 @@ import (
 func TestMinutesAreFinalAfterAStopAndThenABlackout(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A minute can stay owed though nothing more is due", `a later minute owes`, untilOneFails(6, func(t *testing.T, wait uint64) {
-		w, rest := startMidMinute(t, inRegions(t, ordinary, 5)), span(0, 4)
+	for wait := range 6 {
+		w, rest := startForgetting(t, inRegions(t, ordinary, 5), false, 30*time.Second), span(0, 4)
+		w.settle()
 		w.writeFor(time.Duration(wait) * w.s.Epoch)
 		w.Stop(4)
 		w.writeFor(30 * time.Second)
 		crash(w.fleet, rest)
 		w.until(w.Now() + 20*time.Second)
 		w.startAll(rest, scenario.SameDisk)
-		switch r, lacks := w.read(w.writeFor(5*time.Minute)-2*time.Minute, time.Minute); {
+		switch r, lacks := w.read(w.writeFor(6*time.Minute)-2*time.Minute, time.Minute); {
 		case lacks > 0:
-			known.Errorf(t, "a later minute lacks %d writes", lacks)
+			t.Errorf("a later minute lacks %d writes", lacks)
 		case !r.Final:
 			t.Errorf("a later minute owes %d", r.Window.Owed)
 		}
-	}))
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -124,7 +123,7 @@ func TestAHigherExpectOwesNothingFromBeforeTheFleetGrew(t *testing.T) {
 
 func TestAHigherExpectOwesNothingInTheMinuteThatTheFleetGrew(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A window that spans a rise of the stated size can stay owed", `lacks 0 writes, and owes`, func(t *testing.T) { growAndExpect(t, 30*time.Second) })
+	growAndExpect(t, 30*time.Second)
 }
 
 // growAndExpect has a fleet grow as a minute begins, and states its new size after some time.

@@ -224,7 +224,7 @@ func TestDebtsOfNodesThatAreBackKeepNoLaterWindowOpen(t *testing.T) {
 
 func TestAnEpochWithOneStopAndOneStartOwesNothing(t *testing.T) {
 	t.Parallel()
-	w := startWriters(t, 0)
+	w := startEphemeral(t, inRegions(t, ordinary, 4, 3), 0)
 	w.until(w.midway(11))
 	w.Kill(2)
 	w.Stop(3)
@@ -262,6 +262,8 @@ func TestLargeFleetsAreOwedByName(t *testing.T) {
 			t.Errorf("the window lacks %d writes, and owes %d (final: %v)", lacks, r.Window.Owed, r.Final)
 		}
 		heal()
+		w.Start(11, scenario.SameDisk)
+		w.Start(last-1, scenario.SameDisk)
 		w.writeFor(2 * time.Minute)
 		w.expectFinal(end+time.Minute, 3*time.Minute, 0)
 	})
@@ -320,7 +322,7 @@ func TestACloneThatHearsItsOriginalDoesNotEndTheName(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			w, clone := startCloned(t, original)
+			w, clone := startCloned(t, original, nil)
 			ends(w, clone)
 			heal := w.Cut(scenario.Nodes(original))
 			end := w.writeFor(5*time.Minute) - 2*time.Minute
@@ -337,17 +339,17 @@ func TestACloneThatHearsItsOriginalDoesNotEndTheName(t *testing.T) {
 func TestClonesThatStopTogetherOweNothing(t *testing.T) {
 	t.Parallel()
 	const original = 3
-	w, clone := startCloned(t, original)
+	w, clone := startCloned(t, original, func(_ int, cfg *node.Config) { cfg.Ephemeral = true })
 	w.Stop(clone)
 	w.Stop(original)
 	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 3*time.Minute, 0)
 }
 
 // startCloned runs a second process of a node's name for long enough that the two have met.
-func startCloned(t *testing.T, original int) (w *writers, clone int) {
+func startCloned(t *testing.T, original int, configure func(int, *node.Config)) (w *writers, clone int) {
 	s := inRegions(t, ordinary, 4, 3)
 	clone = s.AddSpare(original, s.Nodes[original].Region)
-	w = &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
+	w = &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: configure}), map[int64]int{}}
 	w.until(w.midway(5))
 	w.Start(clone, scenario.EmptyDisk)
 	w.writeFor(30 * time.Second)

@@ -50,7 +50,7 @@ func TestAFinalMinuteNeitherShrinksNorMixesSidesAfterAHeal(t *testing.T) {
 func TestAFinalMinuteDoesNotShrinkAsACutBegins(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "The sides of a cut can differ on a final minute", `into the cut #\d has a final 9`, func(t *testing.T) {
+	known.Limit(t, "The sides of a cut can differ on a final minute", `into the cut #\d has a final 9`, func(t *testing.T) {
 		for draw := range 300 { // About one in 27 shows it.
 			s, region, lead := openShops(t, nil, 3, 3, 3), draw%3, 4+draw%27/3*3
 			s.until(s.midway(s.first))

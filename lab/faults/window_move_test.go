@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,14 +9,14 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// move restarts some machines on their folders, in regions with new names.
-func (w *writers) move(machines ...int) {
+// move restarts some machines on their folders, in the nth region that each has had.
+func (w *writers) move(nth int, machines ...int) {
 	for _, m := range machines {
 		w.Stop(m)
 	}
 	w.writeFor(30 * time.Second)
 	for _, m := range machines {
-		w.ChangeRegion(m, w.s.RegionName(m)+"2")
+		w.ChangeRegion(m, fmt.Sprint(w.s.RegionName(m), nth))
 		w.Start(m, scenario.SameDisk)
 	}
 }
@@ -30,7 +31,7 @@ func TestAChangeOfRegionPaysNoDebtOfADeadNode(t *testing.T) {
 	end := w.writeFor(2 * time.Minute)
 	w.Kill(dead)
 	heal()
-	w.move(span(0, dead)...)
+	w.move(2, span(0, dead)...)
 	w.writeFor(3 * time.Minute)
 	if r, lacks := w.read(end, time.Minute); r.Final || lacks != 6 {
 		t.Errorf("a minute lacks %d writes, and owes %d (final: %v)", lacks, r.Window.Owed, r.Final)
@@ -41,7 +42,7 @@ func TestAChangeOfRegionPaysNoDebtOfADeadNode(t *testing.T) {
 }
 
 func TestAllMinutesAreFinalAfterAChangeOfRegion(t *testing.T) {
-	each(t, map[string][][]int{"one node": {{6}}, "a region": {span(4, 7)}, "all in turn": {{0, 4}, {1, 5}, {2, 6}, {3}}}, moveInBatches)
+	each(t, map[string][][]int{"one node": {{6}}, "one node twice": {{6}, {6}}, "a region": {span(4, 7)}, "all in turn": {{0, 4}, {1, 5}, {2, 6}, {3}}}, moveInBatches)
 }
 
 func TestTheMinuteInWhichAWholeFleetChangesItsRegionsTurnsFinal(t *testing.T) {
@@ -53,8 +54,10 @@ func moveInBatches(t *testing.T, batches [][]int) {
 	w := startWriters(t, 0)
 	w.until(w.midway(5))
 	w.writeFor(3 * time.Minute)
+	moves := map[int]int{}
 	for _, machines := range batches {
-		w.move(machines...)
+		moves[machines[0]]++
+		w.move(1+moves[machines[0]], machines...)
 		w.writeFor(30 * time.Second)
 	}
 	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 15*time.Minute, 0)

@@ -126,17 +126,29 @@ func TestAMinuteWhoseAnswersCountedAForgottenNodeTurnsFinal(t *testing.T) {
 	})
 }
 
+func TestAMinuteWhoseRowsWereLostWithAllTheirKeepersTurnsFinal(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "A minute can stay owed though nothing more is due", `stay owed`, func(t *testing.T) {
+		s := inRegions(t, ordinary, 6, 3, 1)
+		apart := func(i, j int) uint32 { return ident.RegionOf(s.Regions[i]) ^ ident.RegionOf(s.Regions[j]) }
+		for apart(1, 2) > min(apart(0, 1), apart(0, 2)) { // The two that go must keep each other's rows.
+			s.Regions = []string{s.Regions[1], s.Regions[2], s.Regions[0]}
+		}
+		loseRegions(t, s).expectNothingOwed()
+	})
+}
+
+func (w *writers) expectNothingOwed() {
+	w.t.Helper()
+	if r, _ := w.read(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute); r.Window.Owed > 0 {
+		w.t.Errorf("%d node-epochs stay owed", r.Window.Owed)
+	}
+}
+
 func TestAMinuteForWhichNothingIsDueTurnsFinal(t *testing.T) {
 	testtool.Long(t)
 	faults := map[string]func(*testing.T) *writers{
-		"rows were lost with all their keepers": func(t *testing.T) *writers {
-			s := inRegions(t, ordinary, 6, 3, 1)
-			apart := func(i, j int) uint32 { return ident.RegionOf(s.Regions[i]) ^ ident.RegionOf(s.Regions[j]) }
-			for apart(1, 2) > min(apart(0, 1), apart(0, 2)) { // The two that go must keep each other's rows.
-				s.Regions = []string{s.Regions[1], s.Regions[2], s.Regions[0]}
-			}
-			return loseRegions(t, s)
-		},
 		"disks were replaced just after a cut": func(t *testing.T) *writers {
 			w := startMidMinute(t, inRegions(t, ordinary, 1, 1))
 			heal := w.Cut(scenario.Nodes(0))
@@ -148,24 +160,19 @@ func TestAMinuteForWhichNothingIsDueTurnsFinal(t *testing.T) {
 			}
 			return w
 		},
-		"a region stopped inside a cut": func(t *testing.T) *writers {
+		"a region that stopped inside a cut is forgotten": func(t *testing.T) *writers {
 			w := startMidMinute(t, inRegions(t, ordinary, 66, 2, 1, 1, 1))
 			heal := w.Cut(scenario.Nodes(span(66, 71)...))
 			w.writeFor(10 * time.Second)
 			w.stop(68)
 			w.writeFor(40 * time.Second)
 			heal()
+			w.writeFor(2 * time.Minute)
+			testtool.Must(t, w.forget(0, 2, 0))
 			return w
 		},
 	}
-	each(t, faults, func(t *testing.T, fault func(*testing.T) *writers) {
-		known.Bug(t, "A minute can stay owed though nothing more is due", `stay owed`, func(t *testing.T) {
-			w := fault(t)
-			if r, _ := w.read(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute); r.Window.Owed > 0 {
-				t.Errorf("%d node-epochs stay owed", r.Window.Owed)
-			}
-		})
-	})
+	each(t, faults, func(t *testing.T, fault func(*testing.T) *writers) { fault(t).expectNothingOwed() })
 }
 
 // Its neighbours close no epoch while the name is forgotten.

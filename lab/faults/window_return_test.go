@@ -15,29 +15,27 @@ import (
 func TestNodesThatAreBackAfterHoursPayNoDebtOfANewcomer(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A node that is back after over an hour can make a dead neighbour's minutes final", `a final minute lacks 6`, func(t *testing.T) {
-		s := inRegions(t, ordinary, 10)
-		const newcomer = 9
-		away := span(3, newcomer)
-		s.Nodes[newcomer].Spare = true
-		w := startMidMinute(t, s)
-		w.stop(away...)
-		w.writeFor(2 * time.Minute)
-		w.Start(newcomer, scenario.EmptyDisk)
-		w.writeFor(2 * time.Minute)
-		heal := w.Cut(scenario.Nodes(newcomer))
-		end := w.writeFor(2 * time.Minute)
-		w.Kill(newcomer)
-		heal()
-		w.writeFor(90 * time.Minute)
-		for _, m := range away {
-			w.Start(m, scenario.SameDisk)
-		}
-		w.writeFor(3 * time.Minute)
-		if r, lacks := w.read(end, time.Minute); r.Final {
-			t.Errorf("a final minute lacks %d writes", lacks)
-		}
-	})
+	s := inRegions(t, ordinary, 10)
+	const newcomer = 9
+	away := span(3, newcomer)
+	s.Nodes[newcomer].Spare = true
+	w := startMidMinute(t, s)
+	w.stop(away...)
+	w.writeFor(2 * time.Minute)
+	w.Start(newcomer, scenario.EmptyDisk)
+	w.writeFor(2 * time.Minute)
+	heal := w.Cut(scenario.Nodes(newcomer))
+	end := w.writeFor(2 * time.Minute)
+	w.Kill(newcomer)
+	heal()
+	w.writeFor(90 * time.Minute)
+	for _, m := range away {
+		w.Start(m, scenario.SameDisk)
+	}
+	w.writeFor(3 * time.Minute)
+	if r, lacks := w.read(end, time.Minute); r.Final {
+		t.Errorf("a final minute lacks %d writes", lacks)
+	}
 }
 
 func TestMinutesAreFinalAfterABootWithClocksWeeksBehind(t *testing.T) {
@@ -89,23 +87,40 @@ func TestASiteThatRestartsJustBeforeAHealCallsNoStaleMinuteFinal(t *testing.T) {
 
 func TestNoRowStaysUntakenAfterAnOutageOfTwelveDays(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "After an outage of over a week, stops report losses that did not happen", `rows are untaken`, func(t *testing.T) {
-		w := startWriters(t, 0)
-		w.until(w.midway(5))
-		w.writeFor(2 * time.Minute)
-		for _, m := range w.all {
-			w.Stop(m)
+	w := startWriters(t, 0)
+	w.until(w.midway(5))
+	w.writeFor(2 * time.Minute)
+	for _, m := range w.all {
+		w.Stop(m)
+	}
+	w.writeFor(30 * time.Second)
+	for _, m := range w.all {
+		w.StepClock(m, 12*24*time.Hour)
+		w.Start(m, scenario.SameDisk)
+	}
+	w.writeFor(3 * time.Minute)
+	w.With(0, func(n *node.Node, _ clock.Time) {
+		if untaken := n.Rows().Untaken; untaken > 2 {
+			t.Errorf("%d rows are untaken", untaken)
 		}
-		w.writeFor(30 * time.Second)
-		for _, m := range w.all {
-			w.StepClock(m, 12*24*time.Hour)
-			w.Start(m, scenario.SameDisk)
-		}
-		w.writeFor(3 * time.Minute)
-		w.With(0, func(n *node.Node, _ clock.Time) {
-			if untaken := n.Rows().Untaken; untaken > 2 {
-				t.Errorf("%d rows are untaken", untaken)
+	})
+	if left := w.ending(0, w.Leave); left.Readings > 0 {
+		t.Errorf("a leave reports %d rows as lost", left.Readings)
+	}
+}
+
+func TestFinalMinutesStayFinalWhenAPausedNodeReturns(t *testing.T) {
+	each(t, map[string]time.Duration{"two epochs": 20 * time.Second, "minutes": 150 * time.Second}, func(t *testing.T, lasts time.Duration) {
+		w := startMidMinute(t, inRegions(t, ordinary, 3, 2))
+		end := w.writeFor(4*time.Minute) - 2*time.Minute
+		for _, m := range []int{2, 4} {
+			w.Pause(m)
+			w.until(w.Now() + lasts)
+			w.Resume(m)
+			for i := 0; i < 35 && !t.Failed(); i++ {
+				w.until(w.Now() + 2*time.Second)
+				w.expectFinal(end, time.Minute, 0)
 			}
-		})
+		}
 	})
 }

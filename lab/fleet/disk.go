@@ -53,14 +53,14 @@ func copyDisk(to, from string) error {
 	return nil
 }
 
-// filesIn reads the files of a folder, but not its folders, empty files or any that vanish meanwhile.
+// filesIn reads the files of a folder, but not its folders, links, empty files or any that vanish meanwhile.
 func filesIn(dir string) (map[string][]byte, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	files := make(map[string][]byte)
-	for _, entry := range slices.DeleteFunc(entries, fs.DirEntry.IsDir) {
+	for _, entry := range slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return !e.Type().IsRegular() }) {
 		content, err := os.ReadFile(filepath.Join(dir, entry.Name()))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err

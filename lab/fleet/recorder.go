@@ -8,11 +8,13 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"peerstat/api"
 	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/node"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 )
@@ -95,7 +97,7 @@ func (r *recorder) ended(p *check.Process, at time.Duration) {
 // answered records an answer, unless its epoch is from before the scenario.
 func (r *recorder) answered(p *check.Process, at time.Duration, base int64, a *api.Answer) error {
 	answer := check.Answer{At: at, Epoch: a.Epoch - base, Status: check.Status(a.Status), Expected: a.Expected, Final: a.Final}
-	answer.UnreachedSeeds = len(a.UnreachedSeeds) > 0
+	answer.UnreachedSeeds, answer.LacksNewcomers = len(a.UnreachedSeeds) > 0, strings.HasPrefix(a.Doubt, node.DoubtNewcomers)
 	if answer.Epoch < 0 {
 		return nil
 	}

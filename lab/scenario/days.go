@@ -34,13 +34,37 @@ const (
 	Deploy Day = "deploy"
 	// Starved is Lossy on shared cores, which other work keeps busy for ten seconds. See CPU.
 	Starved Day = "starved"
+	// Cold is Lossy on shared cores that a calm fleet keeps over half busy. All nodes start within one epoch, at the full cost.
+	Cold Day = "cold"
+	// Unequal is Cold on cores with more room, but one core in eight is half as fast as the others.
+	Unequal Day = "unequal"
+	// Queue is Lossy, and all datagrams pass through one queue that is too slow for the burst at a close.
+	Queue Day = "queue"
 )
 
+// Usual returns the fleet and the epochs for which a day's figures are given.
+// The days on shared cores fill eight. Those that start at the full cost have six epochs to become whole.
+func (d Day) Usual() Options {
+	o := Options{Day: d, Nodes: 1000, Layout: Uneven, Warmup: 3, Epochs: 5}
+	switch d {
+	case Starved:
+		o.Nodes, o.Epochs = 8*UsualPerCore, 8
+	case Cold, Unequal:
+		o.Nodes, o.Layout, o.Warmup, o.Epochs = 8*usualCPU[d].PerCore, Equal, 6, 4
+	case Queue:
+		o.Nodes, o.Epochs = 200, 6
+	}
+	return o
+}
+
 // Days names the days, for people.
-const Days = "ordinary, loss, bad, real, labelled, stall, deploy or starved"
+const Days = "ordinary, loss, bad, real, labelled, stall, deploy, starved, cold, unequal or queue"
 
 // UsualBandwidth is that of the days that limit it.
 const UsualBandwidth = 100e6
+
+// queueShare is how many datagrams a second the queue of the Queue day carries for each node.
+const queueShare = 30
 
 // Ceilings on what New accepts.
 const (
@@ -66,6 +90,8 @@ type Options struct {
 	SeriesOptions
 	// CPU makes computation take time on any day.
 	CPU CPU
+	// Capacity is as in a Scenario [the day's].
+	Capacity int
 	// Bandwidth is in bits a second; zero means no limit [the day's].
 	Bandwidth *float64
 	// Gauges, Counters and Distributions are how many of each a node writes [1, 1 and 0, if all are zero].
@@ -87,13 +113,16 @@ func New(o Options) (*Scenario, error) {
 	switch day {
 	case Ordinary:
 		s.Loss = 0.005
-	case Lossy, Bad, Starved:
+	case Lossy, Bad, Starved, Cold, Unequal:
 		s.Loss = 0.1
+	case Queue:
+		s.Loss, s.Capacity = 0.1, queueShare*o.Nodes
 	case Real, Labelled, Stall, Deploy:
 		s.Loss, s.Bandwidth = 0.1, UsualBandwidth
 	default:
 		return nil, fmt.Errorf("unknown day %q: use %s", day, Days)
 	}
+	s.Capacity = cmp.Or(o.Capacity, s.Capacity)
 	if o.Loss != nil {
 		s.Loss = *o.Loss
 	}
@@ -113,6 +142,8 @@ func New(o Options) (*Scenario, error) {
 		return nil, fmt.Errorf("loss must be from 0 to 1 (0.1 is 10%%), not %v", s.Loss)
 	case !(o.NAT >= 0 && o.NAT <= 1):
 		return nil, fmt.Errorf("the share behind NAT must be from 0 to 1, not %v", o.NAT)
+	case o.Capacity < 0:
+		return nil, fmt.Errorf("the capacity cannot be negative: %d", o.Capacity)
 	case s.Bandwidth != 0 && !(s.Bandwidth >= 1000):
 		return nil, fmt.Errorf("the bandwidth must be 0, for no limit, or at least 1,000 bit/s, not %v", s.Bandwidth)
 	case min(o.Gauges, o.Counters, o.Distributions) < 0 || max(o.Gauges, o.Counters, o.Distributions) > MaxMetrics:
@@ -129,7 +160,7 @@ func New(o Options) (*Scenario, error) {
 	if err := s.setCPU(o.CPU, day); err != nil {
 		return nil, err
 	}
-	if o.CPU.FromStart {
+	if s.CPU != nil && s.CPU.FromStart {
 		s.Launch = Span{0, s.Epoch}
 	}
 	if day == Labelled && o.PerNode == 0 {

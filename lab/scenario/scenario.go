@@ -56,6 +56,9 @@ type Scenario struct {
 	RebindEvery time.Duration
 	// Bandwidth is the bits a second that each machine's link carries each way; zero means no limit.
 	Bandwidth float64
+	// Capacity, if not zero, is how many datagrams a second the whole network carries, as when all nodes share one overloaded host.
+	// The rest queue, and are lost after two seconds. Only the simulator heeds it, on one core. See journal/congestion.md.
+	Capacity int
 	// CPU is nil if computation takes no time.
 	CPU *CPU
 	// Events are sorted by time.

@@ -19,6 +19,9 @@ const (
 // HealFor is how long after the last fault windows must be exact.
 const HealFor = 2 * time.Minute
 
+// AgedOut returns when every wait that ends by ageing must have.
+func (s *Settlement) AgedOut() time.Duration { return s.Calm + s.ForgetAfter + HealFor + time.Minute }
+
 // Settlement makes a scenario one that tests the settled view. Its nodes then write only the metrics above.
 type Settlement struct {
 	// Every is how often each node writes.
@@ -34,6 +37,9 @@ type Settlement struct {
 	Dated float64
 	// Kinds has each write say in KindLabel whether it is dated.
 	Kinds bool
+	// ForgetAfter and Ephemeral are those of every node. With the usual ForgetAfter, which is zero, no run is long enough to age one out.
+	ForgetAfter time.Duration
+	Ephemeral   bool
 }
 
 // Audit is one machine's read of a window.
@@ -55,7 +61,44 @@ func (s *Scenario) WriteValue(node int, at time.Duration) float64 {
 
 // Settling returns a schedule of crashes, cuts, lost disks and overload on 2 to 60 nodes. The faults come within three minutes, and
 // may last for as long. Windows are read all the time, and by many nodes HealFor after the last fault.
-func Settling(seed uint64) *Scenario {
+func Settling(seed uint64) *Scenario { return settling(seed, func(*lasting) {}) }
+
+// SettlingAgeing is Settling on nodes that soon age out, of which some go for good. In two schedules of three all are ephemeral.
+func SettlingAgeing(seed uint64) *Scenario {
+	s := settling(seed, func(g *lasting) {
+		plan := g.s.Settlement
+		if plan.ForgetAfter, plan.Ephemeral = oneOf(g.rng, 30*time.Second, time.Minute, 2*time.Minute), seed%3 > 0; plan.Ephemeral {
+			g.vanish()
+		} else {
+			g.leave()
+		}
+	})
+	plan := s.Settlement
+	due := plan.AgedOut()
+	s.Epochs = s.Calendar().At(due+20*time.Second) - s.Warmup
+	for at := plan.Calm + HealFor; at < due; at += 20 * time.Second {
+		plan.Audits = append(plan.Audits, Audit{At: at, Node: s.Seeds[0], Window: at, Ago: time.Minute, Minutes: true, Steps: true})
+	}
+	for i, node := range s.Seeds {
+		plan.Audits = append(plan.Audits, Audit{At: due, Node: node, Window: due, Ago: HealFor, Minutes: true, Steps: i > 0})
+	}
+	return s
+}
+
+// vanish kills a node with its disk. Its name may come back on another machine.
+func (g *lasting) vanish() {
+	for _, node := range g.victims(2) {
+		if down := g.span(); !slices.Contains(g.s.Seeds, node) && g.mayLoseDisk() {
+			if g.s.Add(Event{At: down.From, Action: Kill, Node: node}); g.rng.IntN(2) == 0 {
+				spare := g.s.AddSpare(node, g.s.Nodes[node].Region)
+				g.s.Add(Event{At: down.To, Action: Start, Node: spare, Disk: EmptyDisk, DiskOf: spare})
+			}
+		}
+	}
+}
+
+// settling calls begin before it draws the faults.
+func settling(seed uint64, begin func(*lasting)) *Scenario {
 	s := &Scenario{Seed: seed, Warmup: 4, Thorough: true, Settlement: &Settlement{FullDisks: map[int]Span{}}}
 	rng := s.stream(forSchedule)
 	s.Epoch = oneOf(rng, 10*time.Second, 10*time.Second, 10*time.Second, 7*time.Second, 4*time.Second)
@@ -75,6 +118,7 @@ func Settling(seed uint64) *Scenario {
 
 	stormy := int64(oneOf(rng, 20*time.Second, time.Minute, 3*time.Minute) / s.Epoch)
 	g := &lasting{storm: storm{s: s, rng: rng, nodes: nodes, unharmed: rng.Perm(nodes), first: s.Warmup + 1, epochs: stormy}}
+	begin(g)
 	faults := []func(){
 		g.crash, g.crash, g.outage, g.blackout, g.deploy, g.leave, g.move, g.clone, g.pause, g.fullDisk,
 		g.cut, g.cut, g.cut, g.partialCut, g.lose, g.slow, g.echo, g.stutter, g.starve,

@@ -52,7 +52,7 @@ func (m *machine) tally() {
 	switch {
 	case err == nil && receipt.Counted:
 		m.life.Tallies = append(m.life.Tallies, check.Tally{At: now, Epoch: receipt.Epoch - w.base, Value: value,
-			IsDated: write.At != 0, IsAfterMinute: w.s.Calendar().MinuteOf(receipt.Epoch) < w.s.Calendar().MinuteOf(w.s.Calendar().At(m.clock().Wall))})
+			IsUnawaited: !receipt.Awaited, IsDated: write.At != 0, IsAfterMinute: w.s.Calendar().MinuteOf(receipt.Epoch) < w.s.Calendar().MinuteOf(w.s.Calendar().At(m.clock().Wall))})
 	case err != nil && m.life.Quitting == 0:
 		m.fail(fmt.Errorf("a write was refused: %w", err))
 	}
@@ -104,6 +104,10 @@ func (w *World) windowOf(r node.Result) check.Window {
 	window := check.Window{
 		First: first, Last: first + int64(r.Window.Epochs) - 1, Final: r.Final, Status: check.Status(r.Status.String()),
 		Counted: r.Window.Counted, Expected: r.Window.Expected, Missing: r.Window.MissingEpochs, Owed: r.Window.Owed, Unsettled: r.Window.Unsettled, Tallied: talliedOf(r.Figures),
+	}
+	window.WrittenOff, window.Amended, window.Waits = r.Window.WrittenOff, r.Window.Amended, r.Window.Debts != nil
+	for _, id := range r.Window.WaitingFor {
+		window.WaitingFor = append(window.WaitingFor, check.Name{Region: id.Region, Node: id.Name})
 	}
 	if r.Regions != nil {
 		window.Regions, window.Nodes = map[string]check.Tallied{}, nodesOf(r, scenario.WritesDistribution)

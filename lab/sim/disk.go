@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -9,6 +10,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/wal"
 	"peerstat/lab/scenario"
 )
@@ -83,7 +85,7 @@ func (m *machine) openBook(cfg node.Config) *own.Book {
 	log := wal.New(m.volume.Dir(folder))
 	m.log, m.syncAt = log, clock.Never
 	book, err := own.Open(own.Config{
-		Log: log, Region: cfg.Region, Name: cfg.Name, Epochs: clock.Epochs{Length: cfg.Epoch},
+		Log: log, Region: cfg.Region, Name: cfg.Name, Seat: cfg.Seat, Epochs: clock.Epochs{Length: cfg.Epoch},
 		IsCopy: m.isCopy, AwaitSync: func(wal.Ticket) { log.Sync() },
 	})
 	if err != nil {
@@ -142,4 +144,9 @@ func (w *World) Disk(machine int) *disktest.Disk { return w.machines[machine].vo
 // CutPower ends the machine's process at once, and drops what its disk had not synced.
 func (w *World) CutPower(machine int) {
 	w.Do(scenario.Event{Action: scenario.Kill, Node: machine, PowerCut: true})
+}
+
+// Rows returns the weight of each row that a machine holds.
+func (w *World) Rows(machine int) map[settle.Key]uint64 {
+	return maps.Collect(w.machines[machine].rows.All())
 }

@@ -70,7 +70,7 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 		return
 	}
 	var queued time.Duration
-	if capacity := sh.world.options.Capacity; capacity > 0 {
+	if capacity := s.Capacity; capacity > 0 {
 		queued = max(sh.busyUntil-sh.now, 0)
 		if queued > maxQueueing {
 			return
@@ -80,7 +80,7 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 	m.serial++
 	sh.delays = s.Fate(sh.delays[:0], m.index, to, carried.To, m.draws.Next(to, sh.now))
 	for _, delay := range sh.delays {
-		sh.post(event{at: carried.To + queued + delay, from: int32(m.index), to: int32(to), serial: m.serial, payload: bytes.Clone(payload), fromPort: from, toPort: addr.Port()})
+		sh.post(event{at: carried.To + queued + delay, from: int32(m.index), to: int32(to), serial: m.serial, payload: bytes.Clone(payload), fromNewcomer: !m.hasConverged && !settles, fromPort: from, toPort: addr.Port()})
 	}
 }
 
@@ -103,7 +103,7 @@ func (m *machine) holdsUp(e event) bool {
 // traffic is what one shard's machines sent in one epoch.
 type traffic struct {
 	crossRegion, datagrams, overflowed int64
-	kinds                              byKind
+	kinds, leading                     byKind
 	busiest                            sender
 	// settling is what each machine sent for settlement, which is in no other count.
 	settling map[int]int64
@@ -120,7 +120,7 @@ func (s sender) outdoes(other sender) bool {
 	return s.bytes > other.bytes || s.bytes == other.bytes && s.machine < other.machine
 }
 
-// byKind counts bytes by kind of message. There are too few kinds to repay a map.
+// byKind counts bytes or datagrams by kind of message. There are too few kinds to repay a map.
 type byKind []kindBytes
 
 type kindBytes struct {
@@ -170,7 +170,13 @@ func (m *machine) count(payload []byte, settles bool) *traffic {
 		m.kinds.add(kind, bytes)
 	}
 	add(check.Envelope, overhead)
-	link.Describe(payload, add)
+	leading := check.Ack
+	link.Describe(payload, func(kind string, bytes int) {
+		if add(kind, bytes); leading == check.Ack {
+			leading = kind
+		}
+	})
+	t.leading.add(leading, 1)
 	t.datagrams++
 	m.sent[epoch] += int64(len(payload) + overhead)
 	if self := (sender{m.index, m.sent[epoch], m.kinds}); self.outdoes(t.busiest) {

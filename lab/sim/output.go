@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math"
+	"strings"
 	"sync"
 
 	"peerstat/internal/figures/summary"
@@ -16,7 +17,9 @@ func (m *machine) Answer(a node.Answer) {
 	m.life.Answers = append(m.life.Answers, check.Answer{
 		At: m.shard.now, Epoch: a.Epoch - w.base, Status: check.Status(a.Status.String()),
 		Expected: a.Expected, UnreachedSeeds: len(a.UnreachedSeeds) > 0, Final: a.Final, Figures: w.figures.of(a.Total),
+		LacksNewcomers: strings.HasPrefix(a.Doubt, node.DoubtNewcomers),
 	})
+	m.hasConverged = m.hasConverged || a.Status == node.Converged
 }
 
 // Problem is for node.Output.

@@ -3,6 +3,7 @@ package ident
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 
 	"peerstat/internal/base/wire"
@@ -11,8 +12,9 @@ import (
 const (
 	// MaxRanges bounds the ranges of a Ranges that is stored or sent.
 	MaxRanges = 16
-	// step is the width of one node in a Ranges, which tells nodes apart by the leading 40 bits of their hash.
-	step = 1 << 24
+	// RangeDepth is by how many leading bits of their hash a Ranges tells nodes apart. So each is one step wide.
+	RangeDepth = 40
+	step       = 1 << (LeafDepth - RangeDepth)
 )
 
 // Ranges is a set of ids, as the ascending ids at which it begins and ends in turn. If their number is odd, the last range
@@ -50,6 +52,21 @@ func (s Ranges) IsAll() bool { return len(s) == 1 && s[0] == ID{} }
 func (s Ranges) Has(id ID) bool {
 	at, found := slices.BinarySearchFunc(s, id, ID.Compare)
 	return found == (at%2 == 0)
+}
+
+// Gaps yields the first and the last id of each range that the set lacks.
+func (s Ranges) Gaps() iter.Seq2[ID, ID] {
+	return func(yield func(first, last ID) bool) {
+		for gap := range slices.Chunk(Ranges{{}}.Minus(s), 2) {
+			last := append(gap, ID{})[1]
+			if last.Node--; last.Node == ^uint64(0) {
+				last.Region--
+			}
+			if !yield(gap[0], last) {
+				return
+			}
+		}
+	}
 }
 
 // Union returns the ids that are in either set.

@@ -8,6 +8,7 @@ import (
 )
 
 // rules raise an alert that only a node inside a cut can send. It gives the side's last p99, since an epoch in which the machine stalls may have no readings.
+// The expression has no range, or the alert would outlast the heal by that long.
 const rules = `
 groups:
   - name: demo
@@ -16,7 +17,6 @@ groups:
         expr: |
           peerstat_answer_region_counted_nodes > 0
           and on () peerstat_answer_counted_nodes + peerstat_answer_restarting_nodes <= peerstat_answer_expected_nodes / 2
-          and on () last_over_time(peerstat_partial_quantile{metric="latency_ms"}[1m])
         annotations:
           summary: >-
             {{ $labels.region }} cannot reach the fleet.

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -129,20 +128,23 @@ func TestAFollowerResumesThroughKillsAndRotations(t *testing.T) {
 func TestABacklogThatCrossesTheEndOfAMinuteCountsOnce(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	flags := []string{"--http", testtool.LastingAddress(t), "--data-dir", t.TempDir()}
-	a := countedAgent(t, flags...)
-	follower, path, add := a.startFollower(t)
-	end := time.Now().Add(3 * time.Second).Truncate(time.Minute).Add(time.Minute)
-	time.Sleep(time.Until(end) - 2*time.Second)
-	a.Kill()
-	follower.Kill()
-	add("1\n2\n3\n")
-	time.Sleep(time.Until(end) - time.Second)
-	a = startAgent(t, "edge", "fra", flags...)
-	testtool.Start(t, a.command("record", "--follow", path, "ms", "--count", "lines"))
-	if window := a.awaitSettled(t, "lines", 3); !flagged([]api.Answer{window}, "lines") {
-		t.Errorf("the lines are in another minute than their own, with no flag: %+v", window.Counters)
-	}
+	testtool.Timed(t, func(t *testing.T, attempt *testtool.Attempt) {
+		flags := []string{"--http", testtool.LastingAddress(t), "--data-dir", t.TempDir()}
+		a := countedAgent(t, flags...)
+		follower, path, add := a.startFollower(t)
+		end := time.Now().Add(3 * time.Second).Truncate(time.Minute).Add(time.Minute)
+		time.Sleep(time.Until(end) - 2*time.Second)
+		a.Kill()
+		follower.Kill()
+		add("1\n2\n3\n")
+		time.Sleep(time.Until(end) - time.Second)
+		a = startAgent(t, "edge", "fra", flags...)
+		attempt.Before(end)
+		testtool.Start(t, a.command("record", "--follow", path, "ms", "--count", "lines"))
+		if window := a.awaitSettled(t, "lines", 3); !flagged([]api.Answer{window}, "lines") {
+			t.Errorf("the lines are in another minute than their own, with no flag: %+v", window.Counters)
+		}
+	})
 }
 
 func TestStatsDInTheEpochOfAStartOnlySettles(t *testing.T) {
@@ -212,7 +214,7 @@ func TestAReceiptSaysWhatTheDiskHas(t *testing.T) {
 	await(a.client, true, false)
 	await(syncing, true, true)
 
-	log := filepath.Join(dir, "log")
+	log := testtool.Only(t, dir, "log-*")
 	testtool.Eventually(t, func() (bool, string) { // The agent may make the folder again in between.
 		err := errors.Join(os.RemoveAll(log), os.WriteFile(log, nil, 0o600))
 		return err == nil, fmt.Sprint(err)

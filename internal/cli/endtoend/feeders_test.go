@@ -31,24 +31,31 @@ import (
 
 func TestAStreamIsCountedExactly(t *testing.T) {
 	t.Parallel()
-	a := countedAgent(t)
-	const n = 200_000
-	var numbers strings.Builder
-	for i := range n {
-		fmt.Fprintln(&numbers, i%1000)
-	}
-	answers := a.answersOf(t, func() {
-		a.expect(t, "record --stdin clean --count lines", strings.NewReader(numbers.String()), 0, `^$`)
-		untidy := "\ufeff1\r\n\r\n-\r\n  \"2\" \r\n1,5\r\n" + strings.Repeat("7", 200_000) + "\r\nNaN\r\n4\r8"
-		a.expect(t, "record --stdin untidy", strings.NewReader(untidy), 1,
-			`line 5: "1,5" has a comma`, `line 6: it is longer`, `line 7: "NaN"`, `recorded 4 numbers and skipped 3 lines`)
+	testtool.Timed(t, func(t *testing.T, attempt *testtool.Attempt) {
+		a := countedAgent(t)
+		const n = 200_000
+		var numbers strings.Builder
+		for i := range n {
+			fmt.Fprintln(&numbers, i%1000)
+		}
+		answers := a.answersOf(t, func() {
+			began, clean := time.Now(), a.command("record", "--stdin", "clean", "--count", "lines")
+			clean.Stdin = strings.NewReader(numbers.String())
+			out, err := clean.CombinedOutput()
+			if attempt.Unstalled(began); err != nil || len(out) > 0 { // A writer that stalls does hold lines back.
+				t.Errorf("it ends with %v and %s", err, out)
+			}
+			untidy := "\ufeff1\r\n\r\n-\r\n  \"2\" \r\n1,5\r\n" + strings.Repeat("7", 200_000) + "\r\nNaN\r\n4\r8"
+			a.expect(t, "record --stdin untidy", strings.NewReader(untidy), 1,
+				`line 5: "1,5" has a comma`, `line 6: it is longer`, `line 7: "NaN"`, `recorded 4 numbers and skipped 3 lines`)
+		})
+		if count, sum := observed(answers, "clean"); count != n || sum != n*499.5 || counterTotal(answers, "lines") != n {
+			t.Errorf("%d observations with sum %v, and %d counted", count, sum, counterTotal(answers, "lines"))
+		}
+		if count, sum := observed(answers, "untidy"); count != 4 || sum != 15 {
+			t.Errorf("%d untidy observations with sum %v", count, sum)
+		}
 	})
-	if count, sum := observed(answers, "clean"); count != n || sum != n*499.5 || counterTotal(answers, "lines") != n {
-		t.Errorf("%d observations with sum %v, and %d counted", count, sum, counterTotal(answers, "lines"))
-	}
-	if count, sum := observed(answers, "untidy"); count != 4 || sum != 15 {
-		t.Errorf("%d untidy observations with sum %v", count, sum)
-	}
 }
 
 // startFeeder records the lines written to log. It returns once their counter shows, although the log is quiet.
@@ -93,6 +100,9 @@ func TestWhatAPausedAgentMissedIsNotCountedLater(t *testing.T) {
 		inEpoch(0)
 		write(1)
 	})
+	for i := range answers {
+		answers[i].Late = nil // It may have the lines that waited, which no epoch's own figures may.
+	}
 	for _, name := range []string{"logged", "timed"} {
 		if count, sum := observed(answers, name); count != 1 || sum != 1 {
 			t.Errorf("%s has %d observations with sum %v", name, count, sum)
@@ -233,34 +243,38 @@ func TestStatsDAddsUpAcrossNodesTagsAndCloses(t *testing.T) {
 
 func TestScrapeRecordsEachEpochsGrowthAndShowsFailures(t *testing.T) {
 	t.Parallel()
-	var scrapes atomic.Int64
-	endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		n := scrapes.Add(1)
-		_, _ = fmt.Fprintf(w, "load 1.5\ntemp{zone=\"a\"} 1\ntemp{zone=\"b\"} 2\nhits{code=\"200\"} %d\nhits{code=\"500\"} %d\n", 1e6+40*n, 2*n)
-	}))
-	defer endpoint.Close()
-	a := startAgent(t, "edge", "fra", "--scrape", endpoint.URL, "--scrape-gauge", "load,temp,absent", "--scrape-counter", "hits")
-	testtool.Eventually(t, func() (bool, string) {
-		answers, err := a.client.History(t.Context(), client.Query{})
-		whole := 0
-		for _, answer := range answers {
-			hits, ok := answer.Counters["hits"]
-			// A first scrape has no growth, nor has one after a gap. One that a busy machine delays has its own, flagged.
-			if ok && hits.Incomplete > 0 && hits.Sum.Sign() != 0 && hits.Sum.Int64() != 42 {
-				t.Fatalf("growth is misdated: %+v", answer)
-			}
-			if ok && hits.Incomplete == 0 {
-				if whole++; hits.Sum.Int64() != 42 || answer.Gauges["load"].Max != 1.5 || answer.Gauges["temp"].Count != 2 {
-					t.Fatalf("wrong figures: %+v", answer)
+	testtool.Timed(t, func(t *testing.T, attempt *testtool.Attempt) {
+		began := time.Now()
+		var scrapes atomic.Int64
+		endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			n := scrapes.Add(1)
+			_, _ = fmt.Fprintf(w, "load 1.5\ntemp{zone=\"a\"} 1\ntemp{zone=\"b\"} 2\nhits{code=\"200\"} %d\nhits{code=\"500\"} %d\n", 1e6+40*n, 2*n)
+		}))
+		defer endpoint.Close()
+		a := startAgent(t, "edge", "fra", "--scrape", endpoint.URL, "--scrape-gauge", "load,temp,absent", "--scrape-counter", "hits")
+		testtool.Eventually(t, func() (bool, string) {
+			answers, err := a.client.History(t.Context(), client.Query{})
+			attempt.Unstalled(began) // The page grows with each request, so a request that the test holds up changes the truth.
+			whole := 0
+			for _, answer := range answers {
+				hits, ok := answer.Counters["hits"]
+				// A first scrape has no growth, nor has one after a gap. One that a busy machine delays has its own, flagged.
+				if ok && hits.Incomplete > 0 && hits.Sum.Sign() != 0 && hits.Sum.Int64() != 42 {
+					t.Fatalf("growth is misdated: %+v", answer)
+				}
+				if ok && hits.Incomplete == 0 {
+					if whole++; hits.Sum.Int64() != 42 || answer.Gauges["load"].Max != 1.5 || answer.Gauges["temp"].Count != 2 {
+						t.Fatalf("wrong figures: %+v", answer)
+					}
 				}
 			}
-		}
-		return whole >= 3, fmt.Sprint(answers, err)
-	})
-	a.expect(t, "status", nil, 0, `scrape_selection.*"absent".*no series matches`)
-	endpoint.Close()
-	testtool.Eventually(t, func() (bool, string) {
-		status := a.expect(t, "status", nil, 0)
-		return strings.Contains(status, "(scrape_failed): cannot scrape"), status
+			return whole >= 3, fmt.Sprint(answers, err)
+		})
+		a.expect(t, "status", nil, 0, `scrape_selection.*"absent".*no series matches`)
+		endpoint.Close()
+		testtool.Eventually(t, func() (bool, string) {
+			status := a.expect(t, "status", nil, 0)
+			return strings.Contains(status, "(scrape_failed): cannot scrape"), status
+		})
 	})
 }

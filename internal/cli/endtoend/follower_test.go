@@ -54,9 +54,9 @@ func TestARollingRestartLosesNoLineOfALog(t *testing.T) {
 	}
 	for _, answer := range answers {
 		// A line that is written within half a second of a close may count after it.
-		c := answer.Counters["lines"]
-		if c.Coverage > 0 && c.Sum.Int64() > truth[answer.Epoch]+100 {
-			t.Errorf("epoch %d passes for whole with %v lines, and %d were written in it", answer.Epoch, c.Sum, truth[answer.Epoch])
+		c, ok := answer.Counters["lines"]
+		if ok && c.Sum.Int64() > truth[answer.Epoch]+100 {
+			t.Errorf("epoch %d has %v lines, and %d were written in it", answer.Epoch, c.Sum, truth[answer.Epoch])
 		}
 	}
 	follower.Signal(t, syscall.SIGTERM)
@@ -125,8 +125,9 @@ func TestAKilledFollowerIsMissedUntilItsSuccessorStarts(t *testing.T) {
 	follower, path, _ := a.startFollower(t)
 	a.startFollower(t)
 	time.Sleep(time.Second) // for both to make their promises
+	killed := time.Now().Unix() + 1
 	follower.Kill()
-	killed := inEpoch(0)
+	inEpoch(0)
 	for _, answer := range a.answersOf(t, func() { inEpoch(0) }) {
 		if c := answer.Counters["lines"]; answer.Epoch < killed+5 && c.Coverage > 0 {
 			t.Errorf("epoch %d passes for whole: %+v", answer.Epoch, c)

@@ -151,6 +151,10 @@ func observed(answers []api.Answer, name string) (count uint64, sum float64) {
 		if d, ok := a.Distributions[name]; ok {
 			count, sum = count+d.Count, sum+*d.Sum
 		}
+		if a.Late != nil {
+			late, lateSum := observed([]api.Answer{{Metrics: *a.Late}}, name)
+			count, sum = count+late, sum+lateSum
+		}
 	}
 	return count, sum
 }

@@ -76,38 +76,42 @@ func TestScrapedPagesGiveTheirTrueFigureOrNone(t *testing.T) {
 		"idle":         {selection: gauge + `,rpc --scrape-counter all{code="500"}`, whole: 7, quiet: true, page: fixed("n 7\nrpc NaN\nall{code=\"200\"} 1\n")},
 		"Windows path": {selection: gauge, whole: 7, page: fixed(`n{dir="C:\Users"} 7` + "\n# EOF\n")},
 	}, func(t *testing.T, c pageCase) {
-		flags, scrapes := strings.Fields(c.selection), make([]atomic.Int64, max(c.endpoints, 1))
-		for i := range scrapes {
-			endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-				page := c.page(int(scrapes[i].Add(1) - 1))
-				if strings.HasSuffix(page, "# EOF\n") {
-					w.Header().Set("Content-Type", "application/openmetrics-text; version=1.0.0")
-				}
-				_, _ = fmt.Fprint(w, page)
-			}))
-			t.Cleanup(endpoint.Close)
-			flags = append(flags, "--scrape", endpoint.URL)
-		}
-		a := startAgent(t, "edge", "fra", flags...)
-		testtool.Eventually(t, func() (bool, string) {
-			answers, _ := a.client.History(t.Context(), client.Query{})
-			seen := c.whole == 0
-			for _, answer := range answers {
-				figure, whole := answer.Gauges["n"].Max, answer.Gauges["n"].Coverage > 0
-				if n, ok := answer.Counters["n"]; ok {
-					figure, whole = float64(n.Sum.Int64()), n.Coverage > 0
-				}
-				if seen = seen || whole; figure > c.whole || whole && (figure != c.whole || c.whole == 0) {
-					t.Fatalf("got %v, whole: %v; the truth is %v", figure, whole, c.whole)
-				}
+		testtool.Timed(t, func(t *testing.T, attempt *testtool.Attempt) {
+			began := time.Now()
+			flags, scrapes := strings.Fields(c.selection), make([]atomic.Int64, max(c.endpoints, 1))
+			for i := range scrapes {
+				endpoint := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+					page := c.page(int(scrapes[i].Add(1) - 1))
+					if strings.HasSuffix(page, "# EOF\n") {
+						w.Header().Set("Content-Type", "application/openmetrics-text; version=1.0.0")
+					}
+					_, _ = fmt.Fprint(w, page)
+				}))
+				t.Cleanup(endpoint.Close)
+				flags = append(flags, "--scrape", endpoint.URL)
 			}
-			reply, err := a.client.Status(t.Context())
-			testtool.Must(t, err)
-			status := fmt.Sprint(reply.Problems)
-			if c.quiet && strings.Contains(status, "scrape_selection") {
-				t.Fatal(status)
-			}
-			return len(answers) > 5 && seen && strings.Contains(status, c.says), "no whole figure, or no problem: " + status
+			a := startAgent(t, "edge", "fra", flags...)
+			testtool.Eventually(t, func() (bool, string) {
+				answers, _ := a.client.History(t.Context(), client.Query{})
+				attempt.Unstalled(began) // The pages grow with each request, so a request that the test holds up changes the truth.
+				seen := c.whole == 0
+				for _, answer := range answers {
+					figure, whole := answer.Gauges["n"].Max, answer.Gauges["n"].Coverage > 0
+					if n, ok := answer.Counters["n"]; ok {
+						figure, whole = float64(n.Sum.Int64()), n.Coverage > 0
+					}
+					if seen = seen || whole; figure > c.whole || whole && (figure != c.whole || c.whole == 0) {
+						t.Fatalf("got %v, whole: %v; the truth is %v", figure, whole, c.whole)
+					}
+				}
+				reply, err := a.client.Status(t.Context())
+				testtool.Must(t, err)
+				status := fmt.Sprint(reply.Problems)
+				if c.quiet && strings.Contains(status, "scrape_selection") {
+					t.Fatal(status)
+				}
+				return len(answers) > 5 && seen && strings.Contains(status, c.says), "no whole figure, or no problem: " + status
+			})
 		})
 	})
 }

@@ -56,11 +56,7 @@ func send(t *testing.T, udp net.Conn, datagram string) {
 }
 
 // inEpoch sleeps until a fraction of the next one-second epoch has passed, and returns that epoch.
-func inEpoch(fraction time.Duration) int64 {
-	opens := time.Now().Truncate(time.Second).Add(time.Second)
-	time.Sleep(time.Until(opens.Add(fraction)))
-	return opens.Unix()
-}
+func inEpoch(fraction time.Duration) int64 { return testtool.NextEpoch(time.Second, fraction) }
 
 // checkWholeOrFlagged fails if an epoch's counter passes for whole with another figure than the true one.
 func checkWholeOrFlagged(t *testing.T, answers []api.Answer, name string, truth map[int64]int64) {
@@ -103,8 +99,14 @@ func TestAPausedFollowerFlagsWhatItMissedAndSettlesIt(t *testing.T) {
 		inEpoch(0)
 	})
 	checkWholeOrFlagged(t, answers, "lines", truth)
-	if n := counterTotal(answers, "lines"); n > 1 || !flagged(answers, "lines") {
-		t.Errorf("%d lines, and flagged is %v", n, flagged(answers, "lines"))
+	live := int64(0)
+	for _, answer := range answers {
+		if c, ok := answer.Counters["lines"]; ok {
+			live += c.Sum.Int64()
+		}
+	}
+	if all := counterTotal(answers, "lines"); live > 1 || all != 3 || !flagged(answers, "lines") {
+		t.Errorf("%d lines, %d with the late ones, and flagged is %v", live, all, flagged(answers, "lines"))
 	}
 	a.awaitSettled(t, "lines", 3)
 }
@@ -241,22 +243,25 @@ func (a *agent) totalsBy(t *testing.T, answers []api.Answer, name string, by ...
 
 func TestStatsDLinesThatWaitAtSIGTERMAreHandedOver(t *testing.T) {
 	t.Parallel()
-	stays := startAgent(t, "stays", "fra")
-	a, udp := startStatsD(t, 2, "--join", stays.bind)
-	stays.awaitCount(t, 2, 2)
-	const datagrams, each = 100, 50
-	answers := stays.answersOf(t, func() {
-		inEpoch(100 * time.Millisecond)
-		a.Pause(t)
-		for range datagrams {
-			_, err := fmt.Fprint(udp, strings.Repeat("hits:1|c\n", each))
-			testtool.Must(t, err)
+	testtool.Timed(t, func(t *testing.T, attempt *testtool.Attempt) {
+		stays := startAgent(t, "stays", "fra")
+		a, udp := startStatsD(t, 2, "--join", stays.bind)
+		stays.awaitCount(t, 2, 2)
+		const datagrams, each = 100, 50
+		answers := stays.answersOf(t, func() {
+			epoch := inEpoch(100 * time.Millisecond)
+			a.Pause(t)
+			for range datagrams {
+				_, err := fmt.Fprint(udp, strings.Repeat("hits:1|c\n", each))
+				testtool.Must(t, err)
+			}
+			a.Signal(t, syscall.SIGTERM)
+			a.Signal(t, syscall.SIGCONT)
+			attempt.Before(time.Unix(epoch, 7e8))
+			a.ExitCode(t)
+		})
+		if n := counterTotal(answers, "hits"); n != datagrams*each {
+			t.Errorf("%d hits\n%s", n, a.Text())
 		}
-		a.Signal(t, syscall.SIGTERM)
-		a.Signal(t, syscall.SIGCONT)
-		a.ExitCode(t)
 	})
-	if n := counterTotal(answers, "hits"); n != datagrams*each {
-		t.Errorf("%d hits\n%s", n, a.Text())
-	}
 }

@@ -59,6 +59,7 @@ func (a *agent) awaitTallies(t *testing.T, requests io.Writer, counter string, h
 		testtool.Must(t, err)
 		testtool.Eventually(t, func() (bool, string) {
 			answers, err := a.client.History(t.Context(), client.Query{By: []string{"status"}, Le: []float64{0.3}})
+			answers = withLate(answers)
 			if got := tallyCounter(answers, counter); got.all != round.want.all || got.failed != round.want.failed {
 				return false, fmt.Sprintf("%s adds up to %+v, want %+v: %v", counter, got, round.want, err)
 			}
@@ -71,6 +72,17 @@ func (a *agent) awaitTallies(t *testing.T, requests io.Writer, counter string, h
 			return true, ""
 		})
 	}
+}
+
+// withLate adds to answers the growth that came after its own epoch.
+func withLate(answers []api.Answer) []api.Answer {
+	all := slices.Clone(answers)
+	for _, a := range answers {
+		if a.Late != nil {
+			all = append(all, api.Answer{Metrics: *a.Late})
+		}
+	}
+	return all
 }
 
 func tallyCounter(answers []api.Answer, name string) (sum tally) {

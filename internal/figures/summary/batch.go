@@ -45,6 +45,8 @@ type Batch struct {
 
 	// Late says that the counters and histograms belong to other epochs. They are then of the late kinds.
 	Late bool
+	// Age is that of the late growth. The log does not keep it, since only live answers have such growth.
+	Age Age
 	// Incomplete are the metrics of which this node lost or doubts input in this epoch. For a
 	// gauge it takes back the reading with the batch's labels, until that is written again.
 	Incomplete []Key
@@ -114,7 +116,7 @@ func (w *write) series(b *Batch) (Labels, Input) {
 func (b *Batch) Prepare() error {
 	writes, err := b.writes()
 	if err == nil {
-		*b = Batch{Labels: b.Labels, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, Input: b.Input, Senders: b.Senders, Promise: b.Promise, Memo: b.Memo, prepared: writes}
+		*b = Batch{Labels: b.Labels, Age: b.Age, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, Input: b.Input, Senders: b.Senders, Promise: b.Promise, Memo: b.Memo, prepared: writes}
 	}
 	return err
 }

@@ -255,7 +255,7 @@ type bulk struct {
 }
 
 func (b *bulk) add(m *Metric) *bulk {
-	b.metrics, b.marks = b.metrics+1, b.marks+len(m.senders.marks)
+	b.metrics, b.marks = b.metrics+1, b.marks+len(m.senders.marks)+m.ages.size()
 	for _, f := range m.folds {
 		b.credits += 3 + len(f.credits) + len(f.tail)
 	}
@@ -327,7 +327,7 @@ func (m *Metric) Size() int {
 
 // sizeInTotal is Size without the ranking, which the fleet's total lacks.
 func (m *Metric) sizeInTotal() int {
-	size := 4 + len(m.Name) + len(m.senders.marks)
+	size := 4 + len(m.Name) + len(m.senders.marks) + m.ages.size()
 	for _, f := range m.folds {
 		size += 2*len(f.credits) + 8*len(f.tail)
 	}

@@ -53,13 +53,15 @@ func decodeWith(b []byte, pairs *pairReader) (*Summary, error) {
 }
 
 // readTagged reads the fields that end a summary, up to one that it does not know.
-func (h *Head) readTagged(r *wire.Reader) {
+func (s *Summary) readTagged(r *wire.Reader) {
 	for r.Len() > 0 {
 		switch r.Byte() {
 		case clocksTag:
-			h.Clocks = Clocks(r.Bytes(5 * len(clockCounts{})))
+			s.Clocks = Clocks(r.Bytes(5 * len(clockCounts{})))
 		case lotsTag:
-			h.Lots = Lots(r.Bytes(maxLotsSize))
+			s.Lots = Lots(r.Bytes(maxLotsSize))
+		case agesTag:
+			s.readAges(r)
 		default:
 			return
 		}

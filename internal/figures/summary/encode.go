@@ -54,7 +54,7 @@ func (s *Summary) appendWith(b []byte, pairs *pairWriter, flags int) []byte {
 	if s.Lots != "" {
 		b = wire.AppendBytes(append(b, lotsTag), string(s.Lots))
 	}
-	return b
+	return s.appendAges(b)
 }
 
 // context is what the earlier metrics of an encoding leave for the next one.

@@ -147,6 +147,9 @@ func oneIf(b bool) int {
 
 func (t *tally) freeze(o Origin) Metric {
 	m := Metric{Key: t.Key, established: t.established, folds: t.folds}
+	if t.ages != nil {
+		m.ages = new(*t.ages)
+	}
 	series := make([]Series, 0, len(t.cells))
 	for i := range t.cells {
 		if c := &t.cells[i]; !c.doubted {

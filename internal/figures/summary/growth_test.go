@@ -21,8 +21,8 @@ func TestWhatALaterReleaseAddsIsPassedOver(t *testing.T) {
 			epochAndNode + "8080808003 05 ff01" + fingerprint + oneCounter,
 			epochAndNode + "00" + fingerprint + oneCounter,
 		},
-		"an eighth kind's cut": {
-			epochAndNode + "08" + fingerprint + oneCounter + "05 00 0201020304 00 00 00 00 00 0205060708 00 00",
+		"a ninth kind's cut": {
+			epochAndNode + "08" + fingerprint + oneCounter + "06 00 0201020304 00 00 00 00 00 00 0205060708 00 00",
 			epochAndNode + "08" + fingerprint + oneCounter + "01 00 0201020304 00 00 00 00",
 		},
 	} {
@@ -33,7 +33,7 @@ func TestWhatALaterReleaseAddsIsPassedOver(t *testing.T) {
 }
 
 func TestAMetricOfALaterKindIsNeverTakenForAnother(t *testing.T) {
-	for _, kind := range []string{"43", "81", "c1"} {
+	for _, kind := range []string{"80", "81", "c1"} {
 		_, err := summary.Decode(unhex(t, epochAndNode+"00"+fingerprint+"01"+kind+"0163 07"))
 		if err == nil || !strings.Contains(err.Error(), "unknown kind") {
 			t.Errorf("with the first byte %s: %v", kind, err)

@@ -19,6 +19,7 @@ const (
 	// The late kinds are growth that came in an epoch, but belongs to others. Only running totals add it.
 	LateCounter
 	LateHistogram
+	LateDistribution
 	knownKinds
 )
 
@@ -43,8 +44,9 @@ var kinds = [knownKinds]struct {
 	Histogram:    {behaviour: histogramKind{}, name: "histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true, nodeSeries: nodeHistograms, networkSeries: networkHistograms},
 	Set:          {behaviour: setKind{}, name: "set", headline: 4, node: 200, network: 300, mayBeZero: true},
 
-	LateCounter:   {behaviour: lateKind{counterKind{}}, name: "late counter", headline: 160, node: 5000, network: 20_000, mayBeZero: true, nodeSeries: nodeCounters, networkSeries: networkCounters},
-	LateHistogram: {behaviour: lateKind{histogramKind{}}, name: "late histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true, nodeSeries: nodeHistograms, networkSeries: networkHistograms},
+	LateCounter:      {behaviour: lateKind{counterKind{}}, name: "late counter", headline: 160, node: 5000, network: 20_000, mayBeZero: true, nodeSeries: nodeCounters, networkSeries: networkCounters},
+	LateHistogram:    {behaviour: lateKind{histogramKind{}}, name: "late histogram", headline: 24, node: 200, network: 1000, mayBeZero: true, quantiles: true, nodeSeries: nodeHistograms, networkSeries: networkHistograms},
+	LateDistribution: {behaviour: lateKind{distributionKind{}}, name: "late distribution", headline: 24, node: 200, network: 1000, quantiles: true, nodeSeries: nodeSketches, networkSeries: networkSketches},
 }
 
 // Series that fold get less room than those that stay exact, since every node and every merge then fills it.

@@ -15,6 +15,8 @@ func (k Kind) Plain() Kind {
 		return Counter
 	case LateHistogram:
 		return Histogram
+	case LateDistribution:
+		return Distribution
 	default:
 		return k
 	}
@@ -26,12 +28,14 @@ func (k Kind) late() Kind {
 		return LateCounter
 	case Histogram:
 		return LateHistogram
+	case Distribution:
+		return LateDistribution
 	default:
 		return k
 	}
 }
 
-// AsLate returns a Late batch with the counters and histograms that b's methods have added, or nil if there are none.
+// AsLate returns a Late batch with the counters, distributions and histograms that b's methods have added, or nil if there are none.
 func (b *Batch) AsLate() (late *Batch) {
 	for _, w := range b.prepared {
 		if w.Kind = w.Kind.late(); w.Kind.IsLate() && w.effect == adds {

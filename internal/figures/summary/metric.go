@@ -20,6 +20,7 @@ type Metric struct {
 	folds       []fold // sorted by label
 	senders     senders
 	dated       dated
+	ages        *Ages
 	ranking     *ranking // nil if no node is known by name
 }
 
@@ -76,6 +77,7 @@ func combine(shares []*Metric, p plan) Metric {
 			nodes, m.Incomplete, m.whole = nodes+s.Nodes, m.Incomplete+s.Incomplete, m.whole+s.whole
 		}
 		m.established, m.dated = m.established || s.established, m.dated.or(s.dated)
+		m.ages = m.ages.Plus(s.ages)
 		labelled = labelled || s.Series != nil
 	}
 	m.compareSenders(shares, p)

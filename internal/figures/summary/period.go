@@ -22,6 +22,8 @@ type Period struct {
 	nodes  []attendance   // for each epoch from first on
 	covers []ident.Ranges // likewise, or nil
 	slices [Slices]periodSlice
+	// debtors name the awaited and the lasting processes of any of the epochs.
+	debtors []Debtor
 	// coarse is set if each metric has one count of reporters for all the epochs. See JoinPeriods.
 	coarse bool
 }
@@ -49,13 +51,15 @@ type attendance struct {
 	awaiting, awaited, lasting int
 	// unanswered is how many times processes have added readings that no live answer has.
 	unanswered int
-	// forgotten is how many nodes an operator has said will deliver nothing more. A live answer may have counted them.
+	// forgotten is the most nodes that a forgotten region had. A live answer may have counted them.
 	forgotten int
+	// writtenOff are the nodes that were given up without having delivered, and staysOff those of them that are in the next epoch too.
+	writtenOff, staysOff int
 }
 
 // fields has one place for a count that only earlier releases wrote.
 func (a *attendance) fields() []*int {
-	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, new(int), &a.Lapsing, &a.newborn, &a.awaiting, &a.awaited, &a.lasting, &a.unanswered, &a.forgotten}
+	return []*int{&a.counted, &a.idle, &a.feeding, &a.incomplete, &a.stopping, &a.Nodes, &a.InRegion, &a.answers, &a.Stopped, new(int), &a.Lapsing, &a.newborn, &a.awaiting, &a.awaited, &a.lasting, &a.unanswered, &a.forgotten, &a.writtenOff, &a.staysOff}
 }
 
 // reporters counts the processes that reported one metric in one epoch, as Metric does. In a coarse period whole is at
@@ -306,6 +310,7 @@ func addFigures(parts []*Period, apart bool) (*Period, error) {
 			a.Expectation = Expectation{max(a.Nodes-to[0].Nodes, 0), max(a.InRegion-to[0].InRegion, 0), max(a.Stopped-to[0].Stopped, 0), a.Lapsing &^ to[0].Lapsing}
 			addCounts(to, []attendance{a})
 		}
+		sum.debtors = firstDebtors(append(sum.debtors, part.debtors...))
 	}
 	sum.addCovers(parts)
 	// Live answers are only added up to be read, and have been pruned for the last time.
@@ -360,7 +365,7 @@ func addCounts[T any, P counts[T]](sum, more []T) {
 func (p *Period) Slice(i int) *Period {
 	part := &Period{first: p.first, nodes: p.nodes, coarse: p.coarse}
 	if part.slices[i] = p.slices[i]; i == 0 {
-		part.covers = p.covers
+		part.covers, part.debtors = p.covers, p.debtors
 	}
 	return part
 }

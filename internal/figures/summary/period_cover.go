@@ -20,11 +20,19 @@ func Cover(first int64, covers []ident.Ranges) *Period {
 	return p
 }
 
-// Awaiting returns a period that has nothing but the awaited processes of each epoch from first on, and those that keep later epochs open.
-func Awaiting(first int64, awaited, lasting []int) *Period {
+// Arrears counts the nodes whose rows one epoch lacks, in ways that its cover does not show.
+type Arrears struct {
+	// Awaited processes are owed, and Lasting ones keep later epochs open.
+	Awaited, Lasting int
+	// WrittenOff nodes have been given up. StaysOff are those of them that are in the next epoch too.
+	WrittenOff, StaysOff int
+}
+
+// InArrears returns a period that has nothing but the arrears of each epoch from first on.
+func InArrears(first int64, epochs []Arrears) *Period {
 	p := &Period{first: first}
-	for i := range awaited {
-		p.nodes = append(p.nodes, attendance{awaited: awaited[i], lasting: lasting[i]})
+	for _, a := range epochs {
+		p.nodes = append(p.nodes, attendance{awaited: a.Awaited, lasting: a.Lasting, writtenOff: a.WrittenOff, staysOff: a.StaysOff})
 	}
 	return p
 }
@@ -39,9 +47,16 @@ func (p *Period) Covering(ids ident.Ranges) *Period {
 // Covers returns the cover of an epoch.
 func (p *Period) Covers(epoch int64) ident.Ranges { return at(p, p.covers, epoch) }
 
-// CoversAny reports whether any epoch's cover has an id.
-func (p *Period) CoversAny() bool {
-	return slices.ContainsFunc(p.covers, func(ids ident.Ranges) bool { return len(ids) > 0 })
+// UncoveredAfter returns the period with no cover in the epochs after one, or nil if it has none there.
+func (p *Period) UncoveredAfter(epoch int64) *Period {
+	kept := min(max(epoch+1-p.first, 0), int64(len(p.covers)))
+	if !slices.ContainsFunc(p.covers[kept:], func(ids ident.Ranges) bool { return len(ids) > 0 }) {
+		return nil
+	}
+	uncovered := *p
+	uncovered.covers = slices.Clone(p.covers)
+	clear(uncovered.covers[kept:])
+	return &uncovered
 }
 
 // addCovers gives a sum the covers of its parts.

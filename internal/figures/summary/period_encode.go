@@ -25,7 +25,7 @@ const maxReporters = 1 << 23
 // Append appends the period's encoding.
 func (p *Period) Append(b []byte) []byte {
 	head := wire.AppendInt(binary.AppendVarint(nil, p.first), len(p.nodes)<<2|oneIf(p.covers != nil)<<1|oneIf(p.coarse))
-	b = wire.AppendBytes(b, appendCovers(appendCounts(head, p.nodes), p.covers))
+	b = wire.AppendBytes(b, appendDebtors(appendCovers(appendCounts(head, p.nodes), p.covers), p.debtors))
 	usual := p.usualReporters()
 	return appendSlices(b, blankSlice(p.Span()), func(i int) *Summary { return p.slices[i].figures }, func(b []byte, i int, m *Metric) []byte {
 		own := p.slices[i].reporters[m.Key]
@@ -58,7 +58,7 @@ func DecodePeriod(b []byte, names ...string) (*Period, error) {
 	if length&2 != 0 {
 		p.covers = readCovers(head, len(p.nodes))
 	}
-	if len(p.nodes) == 0 || p.first > math.MaxInt64/2 || p.first < math.MinInt64/2 {
+	if p.debtors = readDebtors(head); len(p.nodes) == 0 || p.first > math.MaxInt64/2 || p.first < math.MinInt64/2 {
 		head.Fail("bad span")
 	}
 	if head.Err() != nil {
@@ -246,14 +246,17 @@ func (w *Window) Append(b []byte) []byte {
 		head = wire.AppendInt(head, *n)
 	}
 	head = binary.AppendUvarint(binary.AppendUvarint(head, uint64(w.NodeEpochs)), uint64(w.Owed))
-	if w.Lead > 0 || w.beyond != 0 || w.Filled > 0 {
+	if w.Lead > 0 || w.beyond != 0 || w.Filled > 0 || w.hasDebts() {
 		head = wire.AppendBool(wire.AppendInt(head, w.Lead), w.founding)
 	}
-	if w.beyond != 0 || w.Filled > 0 {
+	if w.beyond != 0 || w.Filled > 0 || w.hasDebts() {
 		head = binary.AppendVarint(head, int64(w.beyond))
 	}
-	if w.Filled > 0 {
+	if w.Filled > 0 || w.hasDebts() {
 		head = wire.AppendInt(head, w.Filled)
+	}
+	if w.hasDebts() {
+		head = w.appendDebts(head)
 	}
 	return appendSlices(wire.AppendBytes(b, head), blankSlice(w.First, w.Last()), func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
 		share := w.lowest[m.Key]
@@ -283,6 +286,9 @@ func DecodeWindow(b []byte, names ...string) (*Window, error) {
 	}
 	if head.Len() > 0 {
 		w.Filled = head.Int(w.Missing)
+	}
+	if head.Len() > 0 {
+		w.readDebts(head)
 	}
 	if w.Epochs == 0 || uint(w.Known()) > 2*MaxNodes || max(w.Missing, w.Unheard, w.Partial) > w.Epochs || max(w.Counted, w.Expected, w.MostExpected, w.Feeding, w.Incomplete) > MaxNodes ||
 		max(uint64(w.NodeEpochs), uint64(w.Owed)) > uint64(w.Epochs)*MaxNodes || w.First > math.MaxInt64/2 || w.First < math.MinInt64/2 {

@@ -208,6 +208,9 @@ func TestAWindowIsAsGoodAsItsWorstMinute(t *testing.T) {
 	last := settle(t, epoch+12, epoch+17, own, live)
 	w := join(t, epoch, epoch+17, last, first)
 	want := summary.Census{First: epoch, Epochs: 18, Missing: 6, Unheard: 6, Partial: 6, Counted: 3, Expected: 4, MostExpected: 4, Feeding: 3, NodeEpochs: 42, Owed: 6}
+	if want.Debts = w.Debts; w.Debts.Count() != 1 {
+		t.Errorf("it waits for %+v", w.Debts)
+	}
 	if m := metricOf(t, w, summary.Counter, "labelled"); w.Census != want || m.Total().Int64() != 42 || m.Whole() != 3 || metricOf(t, w, summary.Counter, "rare").Whole() != 0 {
 		t.Errorf("%v from %d nodes in %+v", m.Total(), m.Whole(), w.Census)
 	}

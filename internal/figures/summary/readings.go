@@ -74,6 +74,7 @@ func (r *Readings) Add(batches ...*Batch) error {
 		switch {
 		case s.tally != nil:
 			r.kinds[s.Kind].extra += s.tally.take(s.write, s.batch)
+			s.tally.noteAge(s.write, s.batch)
 		case s.effect == doubts:
 			r.doubt(s.Key)
 		default:

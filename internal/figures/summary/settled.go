@@ -28,6 +28,10 @@ type Census struct {
 	Restarts int
 	// Lapses is how many epochs are still owed in which a node had just aged out, or a process was displaced from its name. It may have writes for any later epoch too.
 	Lapses int
+	// Debts are whom the processes' own view waits for.
+	Debts *Debts
+	// WrittenOff is how many nodes were given up without having delivered. offAtFirst are those of the first epoch, and staysOff as in Arrears for the last.
+	WrittenOff, offAtFirst, staysOff int
 	// Lead is how many of the first epochs are known to count no node in any view.
 	Lead int
 	// Filled is the most that Metric.Filled can be.
@@ -68,6 +72,7 @@ func (c Census) then(next Census) Census {
 	sum := c.worst(next)
 	sum.Epochs, sum.Missing, sum.Unheard = c.Epochs+next.Epochs, c.Missing+next.Missing, c.Unheard+next.Unheard
 	sum.Partial, sum.Restarts, sum.Lapses = c.Partial+next.Partial, c.Restarts+next.Restarts, c.Lapses+next.Lapses
+	sum.debtsThen(c, next)
 	sum.NodeEpochs, sum.Owed = c.NodeEpochs+next.NodeEpochs, c.Owed+next.Owed
 	sum.Lead = c.Lead + next.Lead*oneIf(c.Lead == c.Epochs)
 	if sum.Filled = next.Filled; c.Filled > 0 {
@@ -127,11 +132,11 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 	}
 	expected := expectations(first, last, sides[0], sides[1])
 	attended := func(side int, epoch int64) attendance { return at(sides[side], sides[side].nodes, epoch) }
-	// The live answers stand in for good for the rows of forgotten nodes, if they have all that the other rows have.
+	// The live answers stand in for good for the rows of nodes that are written off. For a forgotten region's they must have all that the other rows have.
 	exceeds := sides[0].exceeds(sides[1])
 	lacked := func(epoch int64, e Expectation) int {
 		live := attended(1, epoch)
-		live.counted -= attended(0, epoch).forgotten * oneIf(!exceeds)
+		live.counted -= attended(0, epoch).writtenOff + attended(0, epoch).forgotten*oneIf(!exceeds)
 		return sides[0].owes(epoch, e, live)
 	}
 	ownOwes := func(epoch int64, e Expectation) int {
@@ -146,17 +151,14 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 	w.Lead = min(w.Lead, other.Lead)
 	other.Lead = w.Lead
 	hides := w.Owed > 0 && exceeds && (other.Owed == 0 || other.Counted > w.Counted || other.Missing < w.Missing)
-	standsIn := w.Owed == 0 && !exceeds && other.NodeEpochs > w.NodeEpochs && slices.ContainsFunc(sides[0].nodes, func(a attendance) bool { return a.forgotten > 0 })
+	standsIn := w.Owed == 0 && !exceeds && other.NodeEpochs > w.NodeEpochs && slices.ContainsFunc(sides[0].nodes, func(a attendance) bool { return a.writtenOff+a.forgotten > 0 })
 	if standsIn {
 		other.Owed, other.Unheard, other.founding, other.beyond = 0, w.Unheard, w.founding, w.Known()-other.Expected
 	}
 	if cmp.Or(cmp.Compare(other.Owed, w.Owed), other.Unheard-w.Unheard) < 0 && !hides || standsIn {
 		w.Census, counter = other, sides[1]
 	}
-	for i, e := range expected {
-		epoch := first + int64(i)
-		w.Lapses += oneIf(attended(0, epoch).Lapsing > 0 && lacked(epoch, e) > 0 || attended(0, epoch).lasting > 0)
-	}
+	w.addDebts(sides[0], func(epoch int64) int { return lacked(epoch, expected[epoch-first]) })
 	for slice := range w.slices {
 		s, from := fuller(sides[0].slices[slice].figures, sides[1].slices[slice].figures)
 		if w.slices[slice] = s; s == nil {

@@ -18,6 +18,8 @@ type tally struct {
 	cost  int            // of cells
 	folds []fold
 	sieve *sieve // nil for most
+	// ages is nil unless the metric is late growth.
+	ages *Ages
 }
 
 // cell is all that a node has taken of one series.

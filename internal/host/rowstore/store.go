@@ -215,6 +215,13 @@ func (s *Store) Save(keys []settle.Key) bool {
 // Capacity implements settle.Store.
 func (s *Store) Capacity() int64 { return s.ceiling }
 
+// Size implements settle.Store.
+func (s *Store) Size(key settle.Key) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return int64(s.costs[hashOf(key)])
+}
+
 // Excess implements settle.Store.
 func (s *Store) Excess() int64 {
 	s.mu.Lock()

@@ -23,7 +23,7 @@ import (
 
 const (
 	// Version is the first byte of every datagram.
-	Version = 4
+	Version = 5
 	// Overhead is how much longer a datagram is than its payload.
 	Overhead = 1 + 16
 	// MaxDatagram fits the smallest IPv6 MTU.

@@ -48,23 +48,6 @@ func IsStopping(dir string) bool {
 	return errors.Is(syscall.Flock(int(f.Fd()), syscall.LOCK_SH|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
-// signedOffName is an empty file, for which a full disk has room.
-const signedOffName = "signed-off"
-
-// NoteSignOff says that the node has told its fleet of a stop, of which the saved state may not know.
-func NoteSignOff(dir string) error {
-	return os.WriteFile(filepath.Join(dir, signedOffName), nil, 0o600)
-}
-
-// HasSignedOff reports whether NoteSignOff has been called since the last ClearSignOff.
-func HasSignedOff(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, signedOffName))
-	return err == nil
-}
-
-// ClearSignOff is for when the saved state is up to date, or the node has signed on again.
-func ClearSignOff(dir string) { _ = os.Remove(filepath.Join(dir, signedOffName)) } // As a rule there is none.
-
 var unsafeInName = regexp.MustCompile(`[^A-Za-z0-9_-]`)
 
 // FolderUnder returns a folder in home that is named after the owner. Processes of one name that run at once take one each, counting from 1.

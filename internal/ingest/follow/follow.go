@@ -128,6 +128,19 @@ func (l *Log) StartIfNew(absent time.Time) {
 	}
 }
 
+// Before returns the whole lines among the last so many bytes before the place from which the log is read, across rotations.
+func (l *Log) Before(size int) (text []byte) {
+	for _, f := range slices.Backward(l.files) {
+		room := size - len(text)
+		read := f.textBefore(f.offset, room)
+		if f.offset > int64(room) {
+			return append(read[bytes.IndexAny(read, "\r\n")+1:], text...)
+		}
+		text = append(read, text...)
+	}
+	return text
+}
+
 // Written returns when the lines that Open passed over were last added to, or zero if there were none.
 func (l *Log) Written() time.Time { return l.written }
 

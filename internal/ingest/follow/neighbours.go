@@ -17,15 +17,19 @@ import (
 // dateInName matches the start of 20270105, 2027-01-05T10_00 or 1800000000.
 const dateInName = `(2[0-9]{3}[-._]?[0-9]{2}|[0-9]{8})`
 
+// timeInName matches a date with its time of day, and then any zone and word, as in 2027-01-05T10-00-00.000-size.
+// A word after a bare day is more likely another log's, and one after a dot is an ending such as .tmp.
+const timeInName = `2[0-9]{3}([-._]?[0-9]{2}){2}[-._T]?[0-9]{2}[-._:]?[0-9]{2}[-._:0-9]*(Z|UTC|\+[:0-9]+)?([-_][a-z][-_a-z0-9]*)?`
+
 var (
 	// numberedName matches a number or a date that has been added to a name.
-	numberedName = regexp.MustCompile(`^[-._][0-9][-._:0-9T]*$`)
+	numberedName = regexp.MustCompile(`^[-._]([0-9][-._:0-9T]*|` + timeInName + `)$`)
 	// rotatedName matches those that rotation adds: a date, or a number such as .1. A port or a process id is none.
 	rotatedName = regexp.MustCompile(`^[-._]([0-9]{1,3}($|[^0-9])|` + dateInName + `)`)
 	// rotatedStem matches those that it puts before an extension. access-2.log is more likely another worker's.
 	rotatedStem = regexp.MustCompile(`^(\.[0-9]{1,3}$|[-._]` + dateInName + `)`)
 	// datedName matches a date at the end of a name, or before its extension.
-	datedName = regexp.MustCompile(`[-._]` + dateInName + `[-._:0-9T]*?(?P<extension>\.[a-z]+)?$`)
+	datedName = regexp.MustCompile(`[-._](` + dateInName + `[-._:0-9T]*?|` + timeInName + `)(?P<extension>\.[a-z]+)?$`)
 )
 
 // neighbour is a file that has the log's name and a number, and is beside it. If the log is a link, the same goes for its target.

@@ -1,7 +1,9 @@
 package follow
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -121,5 +123,33 @@ func TestAnotherWritersLogWithANumberBeforeItsExtensionRaisesNoDoubt(t *testing.
 	for _, lines := range []int{0, 2, 2} {
 		l.add(other, l.numbered(5))
 		l.expect("both are written", l.add(l.path, l.numbered(lines)), false)
+	}
+}
+
+func TestRotationsAreFoundAfterARestartByTheNamesThatRollersGive(t *testing.T) {
+	for format, isRotation := range map[string]bool{
+		"access-2027-01-09T10-00-0%d.123-size.log": true, "access.log-2027-01-09T10-00-0%d.123-time": true,
+		"access-20270109-10000%d-on-reload.log": true, "access.log.2027-01-09T10:00:0%dZ": true, "access_2027-01-09T10:0%d+01:00.log": true,
+		"access-2027-01-0%d-errors.log": false, "access.log.20270109-10000%d.tmp": false,
+	} {
+		l := newLog(t)
+		l.expect(format, l.add(l.path, l.numbered(100)), false)
+		var want string
+		l.restart(0, func() {
+			for nth := range 2 {
+				rotated := filepath.Join(filepath.Dir(l.path), fmt.Sprintf(format, nth))
+				if !isRotation {
+					l.add(rotated, l.numbered(5))
+					continue
+				}
+				want += l.add(l.path, l.numbered(75))
+				testtool.Must(t, os.Rename(l.path, rotated))
+				if l.add(l.path, ""); nth == 1 {
+					l.run("gzip", rotated)
+				}
+			}
+			want += l.add(l.path, l.numbered(100))
+		})
+		l.expect(format+", resumed", want, false)
 	}
 }

@@ -10,12 +10,18 @@ import (
 )
 
 // Late returns a sink for growth that belongs to another time than the open epoch. Windows get it at that time.
-// The open epoch carries it beside its own figures, so that running totals of the answers get it too.
-func Late(sink local.Sink, at time.Duration) local.Sink { return lateSink{sink, at} }
+// The open epoch carries it beside its own figures, with its age, so that running totals of the answers get it too.
+func Late(sink local.Sink, at time.Duration, age summary.Age) local.Sink {
+	return lateSink{sink, at, age}
+}
+
+// LastEpoch is the age of growth that has just missed its epoch.
+var LastEpoch = summary.Age{Least: 1, Most: 1}
 
 type lateSink struct {
 	local.Sink
-	at time.Duration
+	at  time.Duration
+	age summary.Age
 }
 
 func (s lateSink) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
@@ -26,6 +32,7 @@ func (s lateSink) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, erro
 	var late []*summary.Batch
 	for _, b := range batches {
 		if again := b.AsLate(); again != nil {
+			again.Age = s.age
 			late = append(late, again)
 		}
 	}
@@ -49,5 +56,5 @@ func (s epochSink) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, err
 	if _, refused := errors.AsType[*summary.RefusedError](err); err == nil || refused {
 		return receipt, err
 	}
-	return Late(s.Sink, s.at).Record(nil, batches...)
+	return Late(s.Sink, s.at, LastEpoch).Record(nil, batches...)
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// Lines count in a later epoch's answer for backlogAge, or for backlogEpochs if that is longer. Older ones only settle.
+	// Lines that have missed their epoch reach running totals for backlogAge, or for backlogEpochs if that is longer. Older ones only settle.
 	// Those that wait for an absent agent take at most backlogBytes.
 	backlogAge    = 2 * time.Minute
 	backlogEpochs = 3
@@ -29,11 +29,11 @@ const (
 type flow uint8
 
 const (
-	// flowing lines go into their own epoch, or only settle.
+	// flowing lines are sent every streamLinger.
 	flowing flow = iota
 	// waiting lines are kept, since the agent is down, stopping, busy, or sitting out the epoch of its start.
 	waiting
-	// catchingUp lines go into whichever epoch is open, and make it incomplete if it is not their own.
+	// catchingUp lines have waited, and are sent as fast as the agent takes them.
 	catchingUp
 )
 
@@ -41,8 +41,8 @@ const (
 type parcel struct {
 	writes         writes
 	numbers, bytes int
-	// since is a time before which none of them was written.
-	since time.Time
+	// None of them was written before since, or after until.
+	since, until time.Time
 	timing
 	// named has a number from when it is first sent, and inDoubt is set once the agent may have taken it.
 	named   api.Feeder
@@ -51,10 +51,10 @@ type parcel struct {
 
 // timing is what is known of when some lines were written, besides the time that they came after.
 type timing struct {
-	// heldUp is set if they were read too late for an answer, and readLate if too late to tell their minute by that.
-	heldUp, readLate bool
-	// dated is then the minute that they say they are of, if any.
-	dated time.Time
+	// minute is the one in which they were written. It is zero if that is not known.
+	minute time.Time
+	// readLate is set if they were read too late to tell the minute by that, so that it comes from their dates.
+	readLate bool
 }
 
 // backlog is the parcels that no agent has taken, the oldest first.
@@ -77,7 +77,7 @@ func (s *Stream) pack(unread int) {
 	if s.lines.gathered == 0 {
 		return
 	}
-	p := parcel{since: s.since, timing: s.timing, named: api.Feeder{Position: s.position(unread)}}
+	p := parcel{since: s.since, until: s.until, timing: s.timing, named: api.Feeder{Position: s.position(unread)}}
 	p.writes, p.numbers = s.lines.take()
 	p.bytes = cap(p.writes) + len(p.named.Position)
 	s.backlog.push(p)
@@ -115,8 +115,8 @@ func (s *Stream) oldest(sent int) time.Time {
 	return s.upTo
 }
 
-// liveFor is for how long lines may still go into an epoch's answer.
-func (s *Stream) liveFor() time.Duration { return max(backlogAge, backlogEpochs*s.epochs.Length) }
+// lateFor is for how long lines may still go into running totals.
+func (s *Stream) lateFor() time.Duration { return max(backlogAge, backlogEpochs*s.epochs.Length) }
 
 // expire gives up the parcels that the agent would no longer take, or a pipe's for which there is no room.
 func (s *Stream) expire() {
@@ -204,9 +204,9 @@ func gotNoReply(err error) bool {
 	return unreachable
 }
 
-// send writes a parcel, after which so many of the backlog's will have been sent. It names the epoch, so
-// that an agent which was paused does not take old numbers into a later one. That epoch may close
-// on the way, so it tries a second time.
+// send writes a parcel, after which so many of the backlog's will have been sent. Lines that have missed their epoch are dated,
+// and so enter no other's figures. For the rest it names the epoch, so that an agent which was paused does not take them into
+// a later one. That epoch may close on the way, so it tries a second time.
 func (s *Stream) send(ctx context.Context, p *parcel, sent int, promise bool) (err error) {
 	epoch, names, told := s.epochAt(time.Now()), s.lines.names, false
 	if p.named.ID == "" && p.writes != nil {
@@ -224,14 +224,14 @@ func (s *Stream) send(ctx context.Context, p *parcel, sent int, promise bool) (e
 		if note.Feeder = &p.named; p.named.ID == "" {
 			note.Feeder = s.question()
 		}
-		late := s.stale(p.since)
-		p.heldUp = p.heldUp || late && s.flow == flowing
-		if p.heldUp && sent == 0 {
-			return errHeldUp
-		}
 		var flagged bool
-		if note.At, flagged = s.settlesAt(p); note.At.IsZero() {
-			note.Epoch, flagged = &epoch, late || s.untold && (s.sameEpoch(s.doubted, time.Now()) || time.Since(s.doubted) < streamStall)
+		switch stale := s.stale(p.since); {
+		case stale && sent > 0:
+			note.At, note.Late, flagged = s.settlesAt(p)
+		case stale && s.flow == flowing:
+			return errHeldUp
+		default:
+			note.Epoch, flagged = &epoch, stale || s.untold && (s.sameEpoch(s.doubted, time.Now()) || time.Since(s.doubted) < streamStall)
 		}
 		if told = note.At.IsZero(); flagged {
 			note.Incomplete = &names
@@ -252,18 +252,26 @@ func (s *Stream) send(ctx context.Context, p *parcel, sent int, promise bool) (e
 	return err
 }
 
-// settlesAt returns the time to give to lines that would inflate an epoch's answer, and whether that is not their own. For other lines it is zero.
-func (s *Stream) settlesAt(p *parcel) (at time.Time, misdated bool) {
-	switch isOld := time.Since(p.since) > s.liveFor(); {
-	case isOld && !p.dated.IsZero():
-		// In the middle, since an epoch belongs to the minute in which it opens.
-		return p.dated.Add(min(time.Minute/2, time.Since(p.dated))), false
-	case p.heldUp, isOld && p.readLate:
-		return time.Now(), true
-	case isOld:
-		return p.since, false
+// settlesAt returns the time to give to lines that have missed their epoch, and whether that is not their own.
+// If running totals are still to get them, late says when they were written.
+func (s *Stream) settlesAt(p *parcel) (at time.Time, late *api.Late, misdated bool) {
+	at, late, misdated = p.since, &api.Late{From: p.since, To: p.until}, p.minute.IsZero()
+	switch {
+	case misdated:
+		at = time.Now()
+	case p.readLate: // In the middle, since an epoch belongs to the minute in which it opens.
+		at = p.minute.Add(min(time.Minute/2, time.Since(p.minute)))
+		if end := p.minute.Add(time.Minute - 1); end.Before(late.To) && end.After(late.From) {
+			late.To = end
+		}
+		if p.minute.After(late.From) {
+			late.From = p.minute
+		}
 	}
-	return time.Time{}, false
+	if time.Since(late.From) > s.lateFor() {
+		late = nil
+	}
+	return at, late, misdated
 }
 
 // promised returns how long the promise of a write to an epoch lasts, if no unsent line is older than oldest. The agent counts

@@ -1,6 +1,7 @@
 package logfeed
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,7 +17,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/ingest/follow"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 func TestAFollowerWhoseClockIsBehindStillPromisesAcrossTheClose(t *testing.T) {
@@ -79,13 +79,13 @@ func TestLinesThatGrowOldAfterTheyAreReadKeepTheirOwnMinutes(t *testing.T) {
 		time.Sleep(111 * time.Second)
 		s.take(t.Context(), follow.Chunk{Text: []byte(text + "no date\n"), Since: minute.Add(-2 * time.Second)})
 		s.pack(0)
-		if at, _ := s.settlesAt(&s.backlog.parcels[0]); !at.IsZero() {
-			t.Errorf("lines that may still count in an answer are dated %v", at)
+		if _, late, _ := s.settlesAt(&s.backlog.parcels[0]); late == nil {
+			t.Error("lines of under two minutes ago are kept from running totals")
 		}
 		time.Sleep(10 * time.Second)
 		got := ""
 		for _, p := range s.backlog.parcels {
-			at, flagged := s.settlesAt(&p)
+			at, _, flagged := s.settlesAt(&p)
 			got += fmt.Sprintf("%d in %v %v; ", p.numbers, at.Truncate(time.Minute).Sub(minute), flagged)
 		}
 		if want := "1 in -1m0s false; 2 in 0s false; 1 in 1m0s false; 1 in 2m0s true; "; got != want {
@@ -94,19 +94,63 @@ func TestLinesThatGrowOldAfterTheyAreReadKeepTheirOwnMinutes(t *testing.T) {
 	})
 }
 
-func TestAShortBacklogKeepsItsOwnMinute(t *testing.T) {
-	known.Bug(t, "A follower's short backlog counts in a later epoch and minute", "goes into the open epoch", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			lines, err := NewReader(Config{Metrics: []Metric{{CountLines: "lines"}}})
-			testtool.Must(t, err)
-			s, written := NewStream(lines, nil, func(string) {}), time.Now()
-			s.epochs, s.flow = clock.Epochs{Length: 10 * time.Second}, waiting
-			time.Sleep(90 * time.Second)
-			s.take(t.Context(), follow.Chunk{Text: []byte(written.Format(time.RFC3339) + "\n"), Since: written})
-			s.pack(0)
-			if at, _ := s.settlesAt(&s.backlog.parcels[0]); at.IsZero() {
-				t.Error("a line that is 90 s old goes into the open epoch")
-			}
-		})
-	})
+// noteTaker is an agent that takes every write, and keeps an account of those that have lines.
+type noteTaker struct {
+	Agent
+	minute time.Time
+	got    string
+}
+
+func (a *noteTaker) RecordJSON(_ context.Context, body []byte) (api.Receipt, error) {
+	var writes []api.Readings
+	err := json.Unmarshal(body, &writes)
+	switch note, lines := writes[len(writes)-1], writes[0].Counters["lines"]; {
+	case lines == 0:
+	case note.At.IsZero():
+		a.got += fmt.Sprintf("%d live; ", lines)
+	default:
+		late := "no"
+		if note.Late != nil {
+			late = fmt.Sprintf("%.0f-%.0f", note.Late.From.Sub(a.minute).Seconds(), note.Late.To.Sub(a.minute).Seconds())
+		}
+		a.got += fmt.Sprintf("%d in minute %.0f, late %s, flagged %v; ", lines, note.At.Truncate(time.Minute).Sub(a.minute).Minutes(), late, note.Incomplete != nil)
+	}
+	return api.Receipt{Counted: true, Logged: true}, err
+}
+
+func TestABacklogKeepsItsOwnMinuteAndEntersNoLiveAnswer(t *testing.T) {
+	const second = time.Second
+	for name, c := range map[string]struct {
+		// Each is counted from a whole minute.
+		written, read, sent time.Duration
+		isDated             bool
+		want                string
+	}{
+		"in its own epoch":                    {second, 5 * second, 9 * second, false, "1 live; "},
+		"just across a close":                 {9900 * time.Millisecond, 10 * second, 10100 * time.Millisecond, false, "1 live; "},
+		"an epoch later":                      {5 * second, 12 * second, 12 * second, false, "1 in minute 0, late 5-12, flagged false; "},
+		"read at once, and sent in the next":  {55 * second, 55 * second, 90 * second, false, "1 in minute 0, late 55-55, flagged false; "},
+		"read in the next minute":             {0, 90 * second, 90 * second, true, "1 in minute 0, late 0-60, flagged false; "},
+		"read in the next, and with no date":  {0, 90 * second, 90 * second, false, "1 in minute 1, late 0-90, flagged true; "},
+		"too old for running totals":          {0, 600 * second, 600 * second, true, "1 in minute 0, late no, flagged false; "},
+		"too old for those, and with no date": {0, 600 * second, 600 * second, false, "1 in minute 10, late no, flagged true; "},
+	} {
+		for _, flow := range []flow{flowing, waiting} {
+			synctest.Test(t, func(t *testing.T) {
+				lines, err := NewReader(Config{Metrics: []Metric{{CountLines: "lines"}}})
+				testtool.Must(t, err)
+				a := &noteTaker{minute: time.Now()}
+				s, written, line := NewStream(lines, a, func(string) {}), a.minute.Add(c.written), "a line\n"
+				if s.epochs, s.flow = (clock.Epochs{Length: 10 * second}), flow; c.isDated {
+					line = written.Format(time.RFC3339) + "\n"
+				}
+				time.Sleep(c.read)
+				s.take(t.Context(), follow.Chunk{Text: []byte(line), Since: written})
+				time.Sleep(c.sent - c.read)
+				if s.finish(t.Context()); a.got != c.want {
+					t.Errorf("%s: got %q, want %q", name, a.got, c.want)
+				}
+			})
+		}
+	}
 }

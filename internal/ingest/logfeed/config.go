@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -62,7 +63,18 @@ func NewReader(cfg Config) (*Reader, error) {
 			return nil, err
 		}
 	}
+	for _, s := range r.sources {
+		s.isDuration = slices.ContainsFunc(cfg.Metrics, func(m Metric) bool { return strings.TrimSpace(m.Field) == s.field.String() && m.isDuration() })
+	}
 	return r, nil
+}
+
+// durationName matches the names and keys that durations have, and HAProxy's for its timers.
+var durationName = regexp.MustCompile(`(?i:(^|[^a-z])(ns|us|ms|msec|millis|secs?|rt|took)($|[^a-z])|seconds|time($|[^a-z])|duration|latency|elapsed)|[a-z]Ms$|(^|\.)T[acdhiqrRtuw]$`)
+
+// isDuration reports whether a metric's field is known to be one.
+func (m Metric) isDuration() bool {
+	return m.Field != "" && (m.Unit != "" || durationName.MatchString(m.Field) || durationName.MatchString(m.Distribution+m.Sum))
 }
 
 func (r *Reader) addMetric(described Metric) (err error) {

@@ -14,6 +14,7 @@ import (
 
 	"peerstat/api"
 	"peerstat/internal/ingest/follow"
+	"peerstat/internal/ingest/logline"
 	"peerstat/internal/protocol/node"
 )
 
@@ -27,12 +28,37 @@ const (
 	maxRewind = 10 * time.Second
 	// startMark begins a position that came with a question, and not with lines. Those before it may never have counted.
 	startMark = "+"
+	// lookBack is how much of a log before a position is searched for the first parts of unfinished lines.
+	lookBack = 4 * follow.MaxLine
 )
 
 var errTwin = errors.New("another command follows this log with the same flags, and the agent takes each line from only one")
 
+// place is a position in a log. It may lie between the parts of a line, which counts once its last part has been read.
+type place struct {
+	follow.Position
+	unfinished logline.Unfinished
+}
+
+func (p place) String() string {
+	if p.unfinished == (logline.Unfinished{}) {
+		return p.Position.String()
+	}
+	return fmt.Sprintf("%s.%d.%d", p.Position, p.unfinished[0], p.unfinished[1])
+}
+
+func parsePosition(text string) (p place, isStart, ok bool) {
+	text, isStart = strings.CutPrefix(text, startMark)
+	text, unfinished, isInLine := strings.Cut(text, ".")
+	if p.Position, ok = follow.ParsePosition(text); isInLine {
+		_, err := fmt.Sscanf(unfinished, "%d.%d", &p.unfinished[0], &p.unfinished[1])
+		ok = ok && err == nil
+	}
+	return p, isStart, ok
+}
+
 // rewind ends the reading of a log, which is to go on from an earlier position. With none, the agent is to be asked again.
-type rewind struct{ to *follow.Position }
+type rewind struct{ to *place }
 
 func (*rewind) Error() string { return "the agent has lost its last writes" }
 
@@ -50,7 +76,7 @@ func (s *Stream) follow(ctx context.Context, path string) error {
 	if s.inAgent != nil {
 		s.inAgent(nil)
 	}
-	s.unsent = log.Position(0).String()
+	s.startOn(log, nil)
 	from, err := s.lastPosition(ctx)
 	if err != nil {
 		return err
@@ -63,14 +89,15 @@ func (s *Stream) follow(ctx context.Context, path string) error {
 	}
 	for {
 		if from != nil {
-			resumed, err := follow.Resume(ctx, path, *from)
+			resumed, err := follow.Resume(ctx, path, from.Position)
 			if err != nil {
 				return fmt.Errorf("--follow: %w", err)
 			}
 			_ = log.Close()
-			log, s.flow, s.upTo = resumed, catchingUp, from.Since
+			log, s.upTo = resumed, from.Since
+			s.flow = waiting // for an epoch that counts the node, without which running totals would lack the backlog
+			s.startOn(log, from)
 		}
-		s.log, s.unsent = log, log.Position(0).String()
 		err := s.forward(ctx, log)
 		again, ok := errors.AsType[*rewind](err)
 		if !ok || ctx.Err() != nil {
@@ -82,14 +109,29 @@ func (s *Stream) follow(ctx context.Context, path string) error {
 			if from, err = s.lastPosition(ctx); err != nil {
 				return err
 			}
-			opened, _ := follow.ParsePosition(s.unsent)
+			opened, _, _ := parsePosition(s.unsent)
 			from = cmp.Or(from, &opened)
 		}
 	}
 }
 
+// startOn makes a log the one that is read. It has been opened at a place, or with nil at its end.
+func (s *Stream) startOn(log *follow.Log, at *place) {
+	s.log, s.lines.decoder = log, logline.Decoder{}
+	decoder := &s.lines.decoder
+	for record, tooLong := range new(lineSplitter).lines(log.Before(lookBack)) {
+		if tooLong == nil {
+			_, _ = decoder.Decode(record, &s.lines.line) // The lines that end before this place are not wanted.
+		}
+	}
+	if at != nil {
+		decoder.Expect(at.unfinished)
+	}
+	s.unsent = s.position(0)
+}
+
 // lastPosition returns how far the agent has the log, or nil if it knows no better than this follower.
-func (s *Stream) lastPosition(ctx context.Context) (*follow.Position, error) {
+func (s *Stream) lastPosition(ctx context.Context) (*place, error) {
 	known, err := s.askAgent(ctx)
 	if err != nil {
 		return nil, err
@@ -108,12 +150,6 @@ func (s *Stream) lastPosition(ctx context.Context) (*follow.Position, error) {
 	return &p, nil
 }
 
-func parsePosition(text string) (p follow.Position, isStart, ok bool) {
-	text, isStart = strings.CutPrefix(text, startMark)
-	p, ok = follow.ParsePosition(text)
-	return p, isStart, ok
-}
-
 // question asks for this follower's last request. It has the agent keep the place from which the follower would go on without one.
 func (s *Stream) question() *api.Feeder {
 	if s.unsent == "" {
@@ -129,7 +165,7 @@ func (s *Stream) askAgent(ctx context.Context) (*api.Feeder, error) {
 		if receipt.Feeder != nil || err != nil && !mayPass(err) {
 			return receipt.Feeder, err
 		}
-		s.flow = catchingUp
+		s.flow = waiting
 	}
 }
 
@@ -157,7 +193,7 @@ func (s *Stream) next(ctx context.Context, source chunkSource) (follow.Chunk, er
 	switch {
 	case s.halt != nil:
 		return follow.Chunk{}, s.halt
-	case ctx.Err() == nil || s.isDrained || !s.resumable() || time.Since(s.upTo) <= s.liveFor() && (s.inAgent == nil || !s.behind()):
+	case ctx.Err() == nil || s.isDrained || !s.resumable() || time.Since(s.upTo) <= s.lateFor() && (s.inAgent == nil || !s.behind()):
 	case s.hasMore:
 		s.left = errors.New("it was stopped while it was catching up")
 		return follow.Chunk{}, io.EOF
@@ -179,7 +215,7 @@ func (s *Stream) position(unread int) string {
 	if s.log == nil {
 		return ""
 	}
-	return s.log.Position(unread).String()
+	return place{s.log.Position(unread), s.lines.decoder.Unfinished()}.String()
 }
 
 // minuteOf returns the minute that a line is dated in, or zero if it has no date that can be true.

@@ -37,6 +37,7 @@ type Reader struct {
 	known     *lookup.Table[*group]
 	// gathered counts the lines in the groups, and numbers their observations. groupBytes is the most that their JSON takes without those.
 	gathered, numbers, groupBytes int
+	decoder                       logline.Decoder
 	line                          logline.Line
 }
 
@@ -66,6 +67,8 @@ type source struct {
 	scale  float64
 	unit   time.Duration
 	isText bool
+	// isDuration is set while -1 is taken to say that there is no number, and skippedOne once it has been.
+	isDuration, skippedOne bool
 	// number or text is the current line's, if found is set.
 	number float64
 	text   string
@@ -104,12 +107,17 @@ type group struct {
 type cell struct {
 	total   uint64
 	numbers []float64
-	members map[string]bool
+	// repeated are the observations of lines that stand for several.
+	repeated []api.Observation
+	members  map[string]bool
 }
 
-// add gathers a line for each metric that can read it, and returns the first fault.
-func (r *Reader) add(text []byte) (fault error) {
-	r.line.Reset(string(text))
+// add takes a log's next record. It gathers its line for each metric that can read it, and returns the first fault.
+func (r *Reader) add(record []byte) error {
+	times, fault := r.decoder.Decode(record, &r.line)
+	if times == 0 {
+		return fault
+	}
 	wanted := len(r.sources) == 0
 	for i, by := range r.groupings {
 		fault = cmp.Or(fault, by.read(i, &r.line))
@@ -128,7 +136,7 @@ func (r *Reader) add(text []byte) (fault error) {
 		if by.readable {
 			g := r.groupOf(by)
 			for i := range by.metrics {
-				fault = cmp.Or(fault, r.addTo(&g.cells[i], &by.metrics[i]))
+				fault = cmp.Or(fault, r.addTo(&g.cells[i], &by.metrics[i], times))
 			}
 			r.gathered = gathered
 		}
@@ -143,12 +151,28 @@ func (s *source) read(line *logline.Line) (err error) {
 	} else {
 		s.number, s.found, err = line.Number(&s.field, s.unit)
 	}
+	if s.isDuration && s.found && s.number < 0 {
+		err = s.takeNegative()
+	}
 	missed := errors.Is(err, logline.ErrNoKey)
 	s.keyMissed, s.keyFound = s.keyMissed || missed, s.keyFound || !missed
 	if s.number *= s.scale; math.IsInf(s.number, 0) {
 		s.found, err = false, errors.New("its number is too large once scaled")
 	}
 	return err
+}
+
+// takeNegative leaves out the -1 that HAProxy and others log for a duration that has no end. Any other negative
+// number shows that the field has a sign, as a clock's offset does.
+func (s *source) takeNegative() error {
+	if s.number == -1 {
+		s.found, s.skippedOne = false, true
+		return nil
+	}
+	if s.isDuration = false; s.skippedOne {
+		return fmt.Errorf("the field %s has negative numbers, yet its -1 has been taken for none until now; keep words such as ms and time out of its key and its metric's name", &s.field)
+	}
+	return nil
 }
 
 func (g *grouping) read(number int, line *logline.Line) error {
@@ -176,7 +200,7 @@ func (r *Reader) groupOf(by *grouping) *group {
 			labels[f.name] = relabel.Value(by.values[i])
 		}
 		g = &group{labels: toJSON(labels), cells: make([]cell, len(by.metrics))}
-		const perGroup, perCell = 64, 40 + 8*keptNumbers
+		const perGroup, perCell = 64, 64 + 8*keptNumbers
 		r.known.Put(by.key, g, perGroup+len(g.labels)+perCell*len(g.cells))
 	}
 	if g.hasLines {
@@ -191,13 +215,14 @@ func (r *Reader) groupOf(by *grouping) *group {
 	return g
 }
 
-func (r *Reader) addTo(c *cell, m *metric) error {
+// addTo counts the current line so many times.
+func (r *Reader) addTo(c *cell, m *metric, times uint64) error {
 	switch {
 	case m.use == countsLines:
-		c.total++
+		c.total += times
 	case !m.source.found:
 	case m.use == countsNumbers:
-		c.total++
+		c.total += times
 	case m.use == collects:
 		if c.members == nil {
 			c.members = map[string]bool{}
@@ -207,13 +232,18 @@ func (r *Reader) addTo(c *cell, m *metric) error {
 		}
 	case m.use == observes:
 		c.numbers, r.numbers = append(c.numbers, m.source.number), r.numbers+1
+		if times > 1 {
+			const perRepeat = 80
+			c.repeated = append(c.repeated, api.Observation{Value: m.source.number, Weight: times - 1})
+			r.groupBytes += perRepeat + len(m.quoted)
+		}
 	default:
 		// 0.029 times 1000 is whole, though its float is not.
 		v, whole := m.source.number, math.Round(m.source.number)
-		if v < 0 || v > maxSummand || math.Abs(v-whole) > v*1e-15 {
+		if v < 0 || v*float64(times) > maxSummand || math.Abs(v-whole) > v*1e-15 {
 			return fmt.Errorf("the counter %s takes whole numbers from 0 to 10^14, not %v; scale a fraction to a finer unit", m.Name, v)
 		}
-		c.total += uint64(whole)
+		c.total += uint64(whole) * times
 	}
 	return nil
 }

@@ -219,9 +219,12 @@ func TestAnEpochsNumberGivesItsLength(t *testing.T) {
 // BenchmarkLines goes from a log's text to requests' bodies, with 10,000 series by Zipf's law.
 func BenchmarkLines(b *testing.B) {
 	for name, c := range map[string]struct{ format, route, status, time string }{
-		"nginx":  {`192.0.2.17 - - [08/Jan/2027:20:31:10 +0000] "GET /api/r%d?id=77 HTTP/1.1" %d 612 "-" "Mozilla/5.0 (X11; Linux x86_64)" %.3f`, "7", "9", "-1"},
-		"logfmt": {`time=2027-01-08T20:31:10Z level=info msg="request done" path=/api/r%d status=%d bytes=612 rt=%.3f`, "path", "status", "rt"},
-		"json":   {`{"time":"2027-01-08T20:31:10Z","msg":"request done","path":"/api/r%d","status":%d,"bytes":612,"rt":%.3f}`, "path", "status", "rt"},
+		"nginx":   {`192.0.2.17 - - [08/Jan/2027:20:31:10 +0000] "GET /api/r%d?id=77 HTTP/1.1" %d 612 "-" "Mozilla/5.0 (X11; Linux x86_64)" %.3f`, "7", "9", "-1"},
+		"named":   {`192.0.2.17 - - [08/Jan/2027:20:31:10 +0000] "GET /api/r%d?id=77 HTTP/1.1" %d 612 "-" "Mozilla/5.0 (X11; Linux x86_64)" %.3f`, "path", "status", "-1"},
+		"haproxy": {`192.0.2.17:4901 [08/Jan/2027:20:31:10.363] web app/r%d 0/0/0/1/2 %d %.0f - - ---- 1/1/0/0/0 0/0 "GET /api HTTP/1.1"`, "4/2", "6", "5/5"},
+		"cri":     {`2027-01-08T20:31:10.123456789Z stdout F level=info msg="request done" path=/api/r%d status=%d bytes=612 rt=%.3f`, "path", "status", "rt"},
+		"logfmt":  {`time=2027-01-08T20:31:10Z level=info msg="request done" path=/api/r%d status=%d bytes=612 rt=%.3f`, "path", "status", "rt"},
+		"json":    {`{"time":"2027-01-08T20:31:10Z","msg":"request done","path":"/api/r%d","status":%d,"bytes":612,"rt":%.3f}`, "path", "status", "rt"},
 	} {
 		b.Run(name, func(b *testing.B) {
 			const lines = 5000

@@ -2,13 +2,11 @@ package logfeed
 
 import (
 	"bytes"
-	"fmt"
 	"iter"
 
 	"peerstat/internal/ingest/follow"
+	"peerstat/internal/ingest/logline"
 )
-
-var errLongLine = fmt.Errorf("it is longer than %d KiB", follow.MaxLine>>10)
 
 // lineSplitter numbers the lines of successive chunks. A line ends in LF, CRLF or CR.
 type lineSplitter struct {
@@ -30,7 +28,7 @@ func lineEnd(text []byte) int {
 	return -1
 }
 
-// lines yields those of a chunk that are not blank, or once for a line that is too long an error.
+// lines yields those of a chunk that are not empty, or once for a line that is too long an error.
 func (s *lineSplitter) lines(chunk []byte) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for len(chunk) > 0 {
@@ -53,9 +51,9 @@ func (s *lineSplitter) lines(chunk []byte) iter.Seq2[[]byte, error] {
 			var err error
 			s.number++
 			if s.inLong || len(line) > follow.MaxLine {
-				err = errLongLine
+				err = logline.ErrLongLine
 			}
-			line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte("\ufeff")))
+			line = bytes.TrimPrefix(line, []byte("\ufeff"))
 			if (len(line) > 0 || err != nil) && !yield(line, err) {
 				return
 			}

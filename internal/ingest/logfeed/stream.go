@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/words"
 	"peerstat/internal/ingest/follow"
+	"peerstat/internal/ingest/logline"
 )
 
 const (
@@ -63,6 +64,8 @@ type Stream struct {
 
 	// since is a time before which no gathered line was written, and upTo the same for lines yet to be read.
 	since, upTo time.Time
+	// until is when the last of the gathered lines was read.
+	until time.Time
 	// After a stop while it was behind, one more read has found lines, or else the end.
 	hasMore, isDrained bool
 	sent               time.Time
@@ -105,8 +108,8 @@ func NewStream(lines *Reader, agent Agent, warn func(text string)) *Stream {
 
 // Run follows the reader's log, or else reads a pipe, until that or ctx ends. It returns nil only if no line was skipped or lost.
 func (s *Stream) Run(ctx context.Context, pipe io.Reader) error {
-	// A read-only token or a bad counter shows now, and not with the log's first line.
-	receipt, err := s.agent.RecordJSON(ctx, s.lines.zeros().with(api.Readings{}))
+	// A read-only token, a bad counter or an agent that is too old for Late shows now, and not with the log's first line.
+	receipt, err := s.agent.RecordJSON(ctx, s.lines.zeros().with(api.Readings{Late: new(api.Late)}))
 	if err != nil {
 		return err
 	}
@@ -135,6 +138,9 @@ func (s *Stream) forward(ctx context.Context, source chunkSource) error {
 		if err != nil {
 			if ctx.Err() != nil || !errors.Is(err, io.EOF) { // The rest of this epoch's lines will go unread.
 				s.doubt()
+			}
+			if s.log == nil && s.lines.decoder.Unfinished() != (logline.Unfinished{}) {
+				s.skip(errors.New("the input ends before its last part"))
 			}
 			if s.finish(ctx); s.halt != nil {
 				err = s.halt
@@ -174,12 +180,12 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 		}
 	}
 	s.held = chunk.Held != ""
-	age := time.Since(chunk.Since)
-	when := timing{heldUp: age > s.liveFor() || s.flow == flowing && s.stale(chunk.Since)}
-	when.readLate = age > parcelSpan+streamStall && !chunk.Since.After(time.Now().Truncate(time.Minute))
+	read := time.Now()
+	when := timing{minute: chunk.Since.Truncate(time.Minute).UTC()}
+	when.readLate = time.Since(chunk.Since) > parcelSpan+streamStall && !chunk.Since.After(time.Now().Truncate(time.Minute))
 	for line, err := range s.splitter.lines(chunk.Text) {
 		if when.readLate {
-			when.dated = minuteOf(line, chunk.Since).UTC()
+			when.minute = minuteOf(line, chunk.Since).UTC()
 		}
 		if when != s.timing {
 			s.pack(s.splitter.from)
@@ -187,13 +193,11 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 		if s.lines.gathered == 0 {
 			s.since, s.timing = chunk.Since, when
 		}
-		if err == nil {
+		if s.until = read; err == nil {
 			err = s.lines.add(line)
 		}
 		if err != nil {
-			s.skipped++
-			s.doubt()
-			s.name("skipped line %d: %v", s.splitter.number, err)
+			s.skip(err)
 		}
 		if s.lines.full() {
 			s.pack(s.splitter.unread)
@@ -204,6 +208,13 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 		s.doubt()
 		s.name("%v", err)
 	}
+}
+
+// skip accounts for a fault in the line that was read last.
+func (s *Stream) skip(fault error) {
+	s.skipped++
+	s.doubt()
+	s.name("skipped line %d: %v", s.splitter.number, fault)
 }
 
 func (s *Stream) epochAt(t time.Time) int64 { return s.epochs.At(time.Duration(t.UnixNano())) }

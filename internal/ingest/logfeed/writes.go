@@ -79,7 +79,22 @@ func (g *grouping) appendWrite(w writes, of *group) writes {
 		}
 		w = append(c.appendValue(append(append(w, m.quoted...), ':'), m.Kind), '}')
 	}
+	if repeated := g.repeated(of); repeated != nil {
+		w = append(append(w, `,"weighted":`...), toJSON(repeated)...)
+	}
 	return append(w, "},"...)
+}
+
+func (g *grouping) repeated(of *group) (byName map[string][]api.Observation) {
+	for i := range of.cells {
+		if c := &of.cells[i]; c.repeated != nil {
+			if byName == nil {
+				byName = map[string][]api.Observation{}
+			}
+			byName[g.metrics[i].Name] = c.repeated
+		}
+	}
+	return byName
 }
 
 func (c *cell) appendValue(w writes, kind summary.Kind) writes {
@@ -91,7 +106,11 @@ func (c *cell) appendValue(w writes, kind summary.Kind) writes {
 	default:
 		before := byte('[')
 		for _, v := range c.numbers {
-			w, before = strconv.AppendFloat(append(w, before), v, 'g', -1, 64), ','
+			if w, before = append(w, before), ','; v == float64(int32(v)) { // That is several times as fast.
+				w = strconv.AppendInt(w, int64(v), 10)
+			} else {
+				w = strconv.AppendFloat(w, v, 'g', -1, 64)
+			}
 		}
 		return append(w, ']')
 	}

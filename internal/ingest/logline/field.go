@@ -1,5 +1,7 @@
-// Package logline picks numbers and labels out of a log's lines: words by position, as in
-// nginx's and HAProxy's logs, or values by key, as in logfmt and JSON.
+// Package logline picks numbers and labels out of a log's lines: values by key, as in logfmt and JSON,
+// the fields of nginx's, Apache's and HAProxy's logs by name, or words by position.
+//
+// A Decoder first takes off what a container runtime, syslog or a terminal's colours have added.
 package logline
 
 import (
@@ -12,7 +14,7 @@ import (
 // Field is a place in a line. The zero value is the whole line. It is a flag's value.
 type Field struct {
 	text string
-	// word and part count from 1, or from -1 at the end. Parts have slashes between them.
+	// word and part count from 1, or from -1 at the end. Parts have slashes or blanks between them.
 	word, part int
 	key        string
 }
@@ -45,21 +47,30 @@ func (*Field) Type() string { return "field" }
 // ErrNoKey is the fault of a line that does not have a field's key.
 var ErrNoKey = errors.New("it has no such key")
 
-// Line is one line of a log. It keeps what it has worked out, for the next field.
+// Line is one line of a log, as a Decoder gives it. It keeps what it has worked out, for the next field.
 type Line struct {
-	text string
+	// message is the end of text, after the headers of a container runtime and of syslog.
+	text, message string
+	// stream is the one to which a container has written the line. wrapper is Docker's object, if the text came out of one.
+	stream, wrapper string
+	// outer reads the wrapper's keys.
+	outer *Line
 	// words and pairs are empty until they are needed.
 	words []string
-	pairs []pair
-	json  jsonReader
+	// request is the index of the first of an HTTP request's three words, or -1.
+	request int
+	access  access
+	pairs   []pair
+	json    jsonReader
 	// unread is why an object after the line's words is not among its pairs.
 	unread error
 	// unsure are the parts of the line in which quotes leave it unclear which words are keys.
 	unsure []string
 }
 
-// Reset starts on a line that is not empty.
-func (l *Line) Reset(text string) { l.text, l.words, l.pairs = text, l.words[:0], l.pairs[:0] }
+func (l *Line) reset(text, message string) {
+	l.text, l.message, l.stream, l.wrapper, l.words, l.pairs = text, message, "", "", l.words[:0], l.pairs[:0]
+}
 
 // Label is Text, but empty for an absent key.
 func (l *Line) Label(f *Field) (string, error) {
@@ -85,9 +96,11 @@ func (l *Line) Text(f *Field) (string, error) {
 func (l *Line) get(f *Field) (string, error) {
 	switch {
 	case f.key != "":
-		return l.value(f.key)
+		return l.byKey(f.key)
+	case f.word == 0 && strings.ContainsFunc(l.message, isBlank):
+		return strings.Trim(l.message, `"`), nil
 	case f.word == 0:
-		return bare(l.text), nil
+		return bare(l.message), nil
 	}
 	i, err := l.index(f)
 	if err != nil {
@@ -97,37 +110,61 @@ func (l *Line) get(f *Field) (string, error) {
 	if f.part == 0 {
 		return word, nil
 	}
-	parts := strings.Split(word, "/")
-	i = position(f.part, len(parts))
-	if i < 0 {
+	part, found := partOf(word, f.part)
+	if !found {
 		return "", fmt.Errorf("%.40q has too few parts for the field %s", word, f)
 	}
-	return parts[i], nil
+	return part, nil
+}
+
+// byKey looks in the line, and then in what a container runtime has put around it.
+func (l *Line) byKey(key string) (string, error) {
+	if text, found, err := l.named(key); found || err != nil {
+		return text, err
+	}
+	text, err := l.value(key)
+	switch {
+	case err == nil:
+	case key == "stream" && l.stream != "":
+		return l.stream, nil
+	case l.wrapper != "":
+		if l.outer == nil {
+			l.outer = new(Line)
+		}
+		if l.outer.text != l.wrapper {
+			l.outer.reset(l.wrapper, l.wrapper)
+		}
+		if text, err := l.outer.value(key); err == nil {
+			return text, nil
+		}
+	}
+	return text, err
+}
+
+// partOf returns the nth of a word's parts, which have slashes or blanks between them.
+func partOf(word string, n int) (part string, found bool) {
+	cuts := append(make([]int, 0, 16), -1)
+	for i := range len(word) {
+		if word[i] == '/' || word[i] == ' ' {
+			cuts = append(cuts, i)
+		}
+	}
+	i := position(n, len(cuts))
+	if i < 0 {
+		return "", false
+	}
+	cuts = append(cuts, len(word))
+	return word[cuts[i]+1 : cuts[i+1]], true
 }
 
 func (l *Line) index(f *Field) (int, error) {
-	if len(l.words) == 0 {
-		// A no-break space divides no words, since it groups digits.
-		for rest := strings.ReplaceAll(l.text, "\t", " "); rest != ""; {
-			word := rest
-			if end := strings.IndexByte(rest, ' '); end < 0 {
-				rest = ""
-			} else {
-				word, rest = rest[:end], rest[end+1:]
-			}
-			if word != "" {
-				l.words = append(l.words, word)
-			}
-		}
-	}
+	l.split()
 	i := position(f.word, len(l.words))
 	if i < 0 {
 		return 0, fmt.Errorf("it has too few words for the field %s, only %d", f, len(l.words))
 	}
 	return i, nil
 }
-
-func isBlank(r rune) bool { return r == ' ' || r == '\t' }
 
 // position returns the index of the nth of some things, or a negative number.
 func position(n, of int) int {
@@ -138,16 +175,4 @@ func position(n, of int) int {
 		return -1
 	}
 	return n - 1
-}
-
-// bare strips a word of its key and quotes, as in urt="0.015" and "GET.
-func bare(word string) string {
-	if key, value, found := strings.Cut(word, "="); found && isKey(key) && !strings.ContainsFunc(value, isBlank) {
-		word = value
-	}
-	return strings.Trim(word, `"`)
-}
-
-func isKey(text string) bool {
-	return text != "" && !strings.ContainsAny(text, "/?\" \t")
 }

@@ -20,7 +20,9 @@ func pick(t *testing.T, text, field string) (*Line, *Field) {
 	if err := f.Set(field); err != nil {
 		t.Fatal(err)
 	}
-	l.Reset(text)
+	if times, err := new(Decoder).Decode([]byte(text), l); times != 1 {
+		t.Fatalf("%s stands for %d lines: %v", text, times, err)
+	}
 	return l, f
 }
 
@@ -35,6 +37,7 @@ func TestNumbers(t *testing.T) {
 		{"200 0.012", "-1", "0.012"},
 		{"17, 0.012", "-1", "0.012"},
 		{"a -", "2", "none"},
+		{`200 urt="0.400, 0.012"`, "-1", "0.412"},
 		{nginx, "rt", "0.015"},
 		{nginx, "urt", "0.412"},
 		{nginx, "10", "612"},
@@ -90,10 +93,10 @@ func TestNumbers(t *testing.T) {
 		{"200 0.400, 0.012", "-1", "several upstreams"},
 		{"200 0.400 : 0.012", "-1", "several upstreams"},
 		{"200 0.400 : 0.012", "2", "several upstreams"},
-		{`200 urt="0.400, 0.012"`, "-1", "several upstreams"},
 		{"took 25 000", "-1", "in groups"},
 		{"took 25 000", "2", "in groups"},
 		{"took 25\u00a0500", "-1", "not a finite"},
+		{nginx[:60], "bytes", "ends inside its request"},
 		{haproxy, "10", "--field 10/-1"},
 		{haproxy, "10/6", "too few parts"},
 		{haproxy, "99", "too few words"},
@@ -137,11 +140,15 @@ func FuzzLine(f *testing.F) {
 	for line, field := range map[string]string{nginx: "urt", haproxy: "10/-1", logfmt: "-1", json: "http.status", "0.400 : 0.012 25 000": "3"} {
 		f.Add(line, field)
 	}
+	for _, c := range accessLines {
+		f.Add(c.line, "path")
+		f.Add(syslog+"message repeated 9 times: [ "+c.line+"]", "client")
+		f.Add(cri+"F \x1b[1m"+c.line, "-2")
+	}
 	f.Fuzz(func(t *testing.T, text, place string) {
 		var l Line
 		var field Field
-		l.Reset(text)
-		if field.Set(place) != nil {
+		if times, _ := new(Decoder).Decode([]byte(text), &l); times == 0 || field.Set(place) != nil {
 			return
 		}
 		label, _ := l.Label(&field)

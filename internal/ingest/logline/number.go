@@ -58,10 +58,10 @@ func addUp(times string) (sum float64, found bool, err error) {
 
 // checkNeighbours fails if a word looks like a piece of something longer.
 func (l *Line) checkNeighbours(f *Field) error {
-	i, _ := l.index(f)
+	i := position(f.word, len(l.words))
 	for first := max(i-2, 0); first <= i; first++ {
 		for last := max(i, first+1); last < min(first+3, len(l.words)); last++ {
-			if joint := l.words[last-1]; joint != ":" && !strings.HasSuffix(joint, ",") {
+			if joint := l.words[last-1]; joint == "" || joint != ":" && joint[len(joint)-1] != ',' {
 				continue
 			}
 			if text := strings.Join(l.words[first:last+1], " "); upstreams.MatchString(strings.Trim(text[strings.IndexByte(text, '=')+1:], `"`)) {
@@ -78,7 +78,9 @@ func (l *Line) checkNeighbours(f *Field) error {
 	return nil
 }
 
-func isDigits(text string) bool { return strings.Trim(text, "0123456789") == "" }
+func isDigits(text string) bool {
+	return !strings.ContainsFunc(text, func(r rune) bool { return r < '0' || r > '9' })
+}
 
 // ParseNumber reads a finite number. It takes no comma, since 1,234 has two meanings.
 func ParseNumber(text string) (float64, error) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -46,7 +47,7 @@ func (l *Line) readPairs() error {
 		return l.readObject(rest)
 	}
 	// A message before an object may hold anything, as in zap's console format. The line's own keys come last, and so win.
-	for i := 1; i < len(l.text); i++ {
+	for i := max(len(header), 1); i < len(l.text); i++ {
 		if l.text[i] == '{' && isBlank(rune(l.text[i-1])) && opensObject(l.text[i:]) {
 			l.unread = l.readObject(l.text[i:])
 			break
@@ -79,7 +80,7 @@ func logfmtPairs(pairs []pair, unsure []string, text string) ([]pair, []string) 
 	hasStray := false
 	for text != "" {
 		w, rest := cutWord(text)
-		if strings.Contains(w.text, `"`) {
+		if w.hasQuote {
 			fromFirst = cmp.Or(fromFirst, text)
 			quoted, hasStray = fromFirst[:len(fromFirst)-len(rest)], hasStray || w.hasStray
 		}
@@ -87,8 +88,8 @@ func logfmtPairs(pairs []pair, unsure []string, text string) ([]pair, []string) 
 			unsure = append(unsure, afterFirstBlank(w.text))
 		}
 		text = rest
-		key, value, found := strings.Cut(w.text, "=")
-		if !found || !isKey(key) {
+		key, value, found := cutKey(w.text)
+		if !found {
 			continue
 		}
 		if strings.HasPrefix(value, `"`) {
@@ -122,6 +123,8 @@ func hasKey(text, key string) bool {
 }
 
 type jsonReader struct {
+	// object is the input's text. Keys and values are parts of it, unless they have escapes.
+	object  string
 	input   bytes.Buffer
 	decoder *jsontext.Decoder
 }
@@ -133,6 +136,7 @@ func (r *jsonReader) pairs(pairs []pair, object string) ([]pair, error) {
 	if r.decoder == nil {
 		r.decoder = new(jsontext.Decoder)
 	}
+	r.object = object
 	r.input.Reset()
 	r.input.WriteString(object)
 	r.decoder.Reset(&r.input, lenient...)
@@ -150,32 +154,45 @@ func (r *jsonReader) members(pairs []pair, prefix string) ([]pair, error) {
 	d := r.decoder
 	_, err := d.ReadToken()
 	for err == nil && d.PeekKind() == '"' {
-		var token jsontext.Token
-		if token, err = d.ReadToken(); err != nil {
+		var key, value string
+		if key, err = r.next(); err != nil {
 			break
 		}
-		key := prefix + token.String()
-		switch kind := d.PeekKind(); {
-		case kind == '{' && d.StackDepth() < maxDepth:
-			pairs, err = r.members(pairs, key+".")
-		case kind == '{' || kind == '[':
-			var value jsontext.Value
-			value, err = d.ReadValue()
-			pairs = append(pairs, pair{key, string(value)})
-		case kind == 'n':
-			pairs, err = append(pairs, pair{key, ""}), d.SkipValue()
-		case kind == '0': // Some encoders write the status 200 as 200.0.
-			if token, err = d.ReadToken(); err == nil {
-				pairs = append(pairs, pair{key, strings.TrimSuffix(token.String(), ".0")})
-			}
-		default:
-			if token, err = d.ReadToken(); err == nil {
-				pairs = append(pairs, pair{key, token.String()})
-			}
+		if prefix != "" {
+			key = prefix + key
 		}
+		kind := d.PeekKind()
+		if kind == '{' && d.StackDepth() < maxDepth {
+			pairs, err = r.members(pairs, key+".")
+			continue
+		}
+		switch value, err = r.next(); kind {
+		case 'n':
+			value = ""
+		case '0': // Some encoders write the status 200 as 200.0.
+			value = strings.TrimSuffix(value, ".0")
+		}
+		pairs = append(pairs, pair{key, value})
 	}
 	if err == nil {
 		_, err = d.ReadToken()
 	}
 	return pairs, err
+}
+
+// next returns the text of the next name or value, without a string's quotes.
+func (r *jsonReader) next() (string, error) {
+	raw, err := r.decoder.ReadValue()
+	if err != nil {
+		return "", err
+	}
+	end := int(r.decoder.InputOffset())
+	switch text := r.object[end-len(raw) : end]; {
+	case text[0] != '"':
+		return text, nil
+	case strings.IndexByte(text, '\\') < 0 && utf8.ValidString(text):
+		return text[1 : len(text)-1], nil
+	}
+	unquoted, _ := jsontext.AppendUnquote(nil, raw) // It fails only for bytes that are not UTF-8, and replaces them.
+	return string(unquoted), nil
 }

@@ -15,16 +15,22 @@ type quotedWord struct {
 	end int
 	// hasStray says that one of them stays open, or stands where no writer would put it.
 	hasStray bool
+	// hasQuote is set for an escaped one too.
+	hasQuote bool
 }
 
 func cutWord(text string) (w quotedWord, rest string) {
 	// isLoose is set by an escaped quote that begins a value, until its pair. Unpaired, it may open text that was escaped once too often.
 	isOpen, isLoose := false, false
 	for i := 0; i < len(text); i++ {
-		switch c := text[i]; {
+		c := text[i]
+		if c > '"' && c != '\\' {
+			continue
+		}
+		switch w.hasQuote = w.hasQuote || c == '"'; {
 		case c == '\\' && i+1 < len(text) && !isBlank(rune(text[i+1])):
 			i++
-			if !isOpen && text[i] == '"' {
+			if w.hasQuote = w.hasQuote || text[i] == '"'; !isOpen && text[i] == '"' {
 				isLoose = !isLoose && (i == 1 || text[i-2] == '=')
 			}
 		case c == '"' && isOpen:
@@ -64,7 +70,7 @@ func isMark(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsNumber(r) }
 // Elsewhere, as in q=a|"x rt=3 size=27", the quotes may be parts of two values.
 func (w quotedWord) isSurelyText(restOfLine string) bool {
 	value, tail := w.text, w.text[w.end:]
-	if key, after, found := strings.Cut(value, "="); found && isKey(key) {
+	if _, after, found := cutKey(value); found {
 		value = after
 	}
 	if i := strings.IndexByte("([{", value[0]); i >= 0 {

@@ -135,3 +135,71 @@ func TestAMetricThatIsNewSinceACrashCountsFromZero(t *testing.T) {
 		})
 	}
 }
+
+func TestANewSeriesCountsHoweverItsReportIsSplit(t *testing.T) {
+	const newIn = 4
+	for _, ownStart := range []bool{false, true} {
+		for name, c := range map[string]struct {
+			parts [][]string
+			later []string
+			want  uint64
+		}{
+			"in one request":         {[][]string{{"503", "200", "404"}}, []string{"503", "200", "404"}, 500},
+			"before an old series":   {[][]string{{"503", "200"}, {"404"}}, []string{"503", "200", "404"}, 500},
+			"first of three parts":   {[][]string{{"503"}, {"200"}, {"404"}}, []string{"503", "200", "404"}, 500},
+			"with another part lost": {[][]string{{"503", "200"}}, []string{"503", "200", "404"}, 500},
+			// It cannot be told from that series under new attributes.
+			"but not as an old one ends": {[][]string{{"503", "200"}}, []string{"503", "200"}, 0},
+			"nor if they take turns":     {[][]string{{"503", "200"}}, []string{"404", "200"}, 0},
+		} {
+			t.Run(fmt.Sprint(name, ", own start ", ownStart), func(t *testing.T) {
+				r := newLoggedRig()
+				for i := range 12 {
+					parts := [][]string{{"200", "404"}}
+					if i == newIn {
+						parts = c.parts
+					} else if i > newIn {
+						parts = [][]string{c.later}
+					}
+					r.close()
+					for _, statuses := range parts {
+						var points []string
+						for _, status := range statuses {
+							start := 10
+							if status == "503" && ownStart {
+								start = 9 + 10*newIn
+							}
+							value := map[string]int{"200": 100 * (i + 1), "404": 3, "503": 500}[status]
+							points = append(points, point(start, 18+10*i, fmt.Sprintf(`"attributes": [{"key": "status", "value": {"stringValue": %q}}], "asInt": %d`, status, value)))
+						}
+						r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, points...))))
+					}
+				}
+				r.want(t, 1203+c.want)
+			})
+		}
+	}
+}
+
+func TestARelabelledTotalCountsOnceWhenAnotherTakesItsAttributes(t *testing.T) {
+	r := newLoggedRig()
+	for i := range 10 {
+		route := func(name string, value int) string {
+			return point(10, 18+10*i, fmt.Sprintf(`"attributes": [{"key": "route", "value": {"stringValue": %q}}], "asInt": %d`, name, value))
+		}
+		points := []string{route("a", 100*(i+1))}
+		if i >= 4 {
+			points = []string{route("b", 100*(i+1))}
+		}
+		if i >= 5 {
+			points = append(points, route("a", i-4))
+		}
+		r.report("a", metric("n", "sum", 2, points...))
+	}
+	for range 3 {
+		r.close()
+	}
+	if r.log.n < 900 || r.log.n > 1005 {
+		t.Errorf("it counts %d of 1,005, of which one report's growth cannot be known", r.log.n)
+	}
+}

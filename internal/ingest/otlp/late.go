@@ -205,8 +205,9 @@ func (r *Receiver) payOwed() {
 
 // pay records what some debts have up to a time as of another, and reports whether that is done with.
 func (r *Receiver) pay(numbers []uint64, at, until time.Duration) bool {
-	e := entry{Receiver: r, write: growth.NewWrite(growth.Late(r.sink, at), r.rounder), memo: new(memo), now: r.now()}
+	e := entry{Receiver: r, write: growth.NewWrite(r.sink.Backdated(at), r.rounder), memo: new(memo), now: r.now()}
 	splitters := map[summary.Key]*growth.Splitter{}
+	from, to := clock.Never, time.Duration(0)
 	for _, number := range numbers {
 		d, isDue := r.owed[number], false
 		if splitters[d.ref.Key] == nil {
@@ -216,14 +217,16 @@ func (r *Receiver) pay(numbers []uint64, at, until time.Duration) bool {
 			m := e.write.Metric(d.ref.Key)
 			m.Flag() // When it grew is known only roughly.
 			m.Add(d.ref, p.Total)
-			isDue = true
+			isDue, from, to = true, min(from, p.from, p.to), max(to, p.to)
 		})
 		if isDue {
 			e.memo.debts = append(e.memo.debts, d)
 		}
 	}
-	if e.now-until > max(lateLive, 3*r.cfg.Epoch) {
-		e.write.Sink = r.sink.Backdated(at)
+	if e.now-until <= max(lateLive, 3*r.cfg.Epoch) {
+		epochs := clock.Epochs{Length: r.cfg.Epoch}
+		open := epochs.At(e.now)
+		e.write.Sink = growth.Late(r.sink, at, summary.Age{Least: int(open - epochs.At(max(to-1, from))), Most: int(open - epochs.At(from))})
 	}
 	rest := e.memo.debts
 	e.attachMemo()

@@ -507,3 +507,22 @@ func BenchmarkRequest(b *testing.B) {
 		}
 	}
 }
+
+// Reports stop for three minutes, and the next has all their growth, 1 a second.
+func TestLateGrowthHasTheAgesOfTheEpochsThatLackedIt(t *testing.T) {
+	r := newRig()
+	for epoch := range 23 {
+		if epoch < 5 {
+			r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 1, point(10*epoch-2, 10*epoch+8, `"asInt": 10`)))))
+		}
+		r.close()
+	}
+	r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 1, point(48, 238, `"asInt": 190`)))))
+	r.close()
+	late := r.last.Metric(summary.LateCounter, "n")
+	for age, want := range map[int64]float64{0: 180, 5: 130, 11: 70, 19: 0} {
+		if got := late.Ages().OlderThan(age, late.Sum()); got < want-5 || got > want+5 {
+			t.Errorf("%v of %v is over %d epochs old, want %v", got, late.Sum(), age, want)
+		}
+	}
+}

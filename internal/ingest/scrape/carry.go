@@ -42,7 +42,7 @@ func (v *visit) add(m *growth.Metric, s *series, grown growth.Total, span time.D
 
 // recordLate records growth that no epoch will have room for, as of a time.
 func (s *Scraper) recordLate(all map[carryKey]excess, at time.Duration) {
-	w := growth.NewWrite(growth.Late(s.sink, at), s.rounder)
+	w := growth.NewWrite(growth.Late(s.sink, at, growth.LastEpoch), s.rounder)
 	for _, e := range all {
 		w.Metric(e.ref.Key).Add(e.ref, e.Total)
 		w.Metric(e.ref.Key).Flag()

@@ -1,6 +1,7 @@
 package scrape
 
 import (
+	"strings"
 	"time"
 
 	"peerstat/internal/ingest/growth"
@@ -21,13 +22,21 @@ type process struct {
 	cpu     float64
 	// starts and cpus count the samples. A page with several is about other processes.
 	starts, cpus int
+	// unprefixed is set once startMetric has come under its plain name.
+	unprefixed bool
 }
 
+// isStartMetric also accepts the name with a prefix, as in haproxy_process_start_time_seconds.
+func isStartMetric(name string) bool { return strings.HasSuffix(name, startMetric) }
+
 func (p *process) note(s sample) {
-	switch s.name {
-	case startMetric:
+	if s.name == startMetric && !p.unprefixed { // Beside the plain name, one with a prefix dates some other process.
+		p.started, p.starts, p.unprefixed = 0, 0, true
+	}
+	switch {
+	case s.name == startMetric, isStartMetric(s.name) && !p.unprefixed:
 		p.started, p.starts = max(p.started, seconds(s.value)), p.starts+1
-	case cpuMetric:
+	case s.name == cpuMetric:
 		p.cpu, p.cpus = s.value, p.cpus+1
 	}
 }

@@ -50,7 +50,7 @@ func (p *page) readProtobuf(body io.Reader) error {
 		// Every known writer puts the name first. If one does not, the whole family is read to find it.
 		head, _ := r.Peek(min(int(size), 512))
 		into := io.Writer(&family)
-		if name := nameIn(head); name != "" && !p.families[name] {
+		if name := nameIn(head); name != "" && !p.wantsFamily(name) {
 			into = io.Discard
 		} else if size > maxFamily {
 			return fmt.Errorf("the metric %.128q takes more than %d MiB", name, maxFamily>>20)
@@ -103,7 +103,7 @@ func (p *page) readFamily(family []byte) error {
 	name := nameIn(family)
 	return eachField(family, func(number protowire.Number, value []byte) error {
 		switch {
-		case !p.families[name]:
+		case !p.wantsFamily(name):
 		case number == typeField:
 			kind, _ := protowire.ConsumeVarint(value)
 			p.types[name] = strings.ToLower(dto.MetricType(kind).String())

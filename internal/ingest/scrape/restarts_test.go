@@ -85,3 +85,38 @@ func TestEachRestartOfACrashLoopFlagsAllTotals(t *testing.T) {
 		}
 	}
 }
+
+func TestReloadsCostLittleHoweverOftenTheyCome(t *testing.T) {
+	const every, reloads, rate = 10, 8, 100
+	for name, c := range map[string]struct {
+		dates string
+		// lost is how many scrapes' growth a reload may cost.
+		lost int
+	}{
+		"a start time with a prefix": {"\nhaproxy_process_start_time_seconds @%d", 1},
+		"no start time":              {"\n# %d", 4}, // the fall, two doubted rises, and the one that passes the old total
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, counted := newRig(t, "", "a"), 0
+			for i := range every * reloads {
+				var grew int
+				got := r.step(fmt.Sprintf("a %d"+c.dates+"\n", rate*(i%every)+rate/2, 10*(i-i%every)-5))
+				_, err := fmt.Sscanf(got, "counter a=%d", &grew)
+				if i > 0 && (err != nil || grew > rate || grew < rate && !strings.HasSuffix(got, "incomplete")) {
+					t.Fatalf("scrape %d gave %q", i+1, got)
+				}
+				counted += grew
+			}
+			if counted < reloads*rate*(every-c.lost) {
+				t.Errorf("it counts %d of %d", counted, reloads*rate*every)
+			}
+		})
+	}
+}
+
+func TestAnotherProcesssStartTimeIsNoRestart(t *testing.T) {
+	const before, own = "child_process_start_time_seconds @%d\n", "process_start_time_seconds @-900\n"
+	for _, page := range []string{before + own, own + before} {
+		script{steps: [][2]string{{fmt.Sprintf(page, -5) + "a 0", "counter a=0"}, {fmt.Sprintf(page, 5) + "a 4", "counter a=4"}}}.run(t, newRig(t, "", "a"))
+	}
+}

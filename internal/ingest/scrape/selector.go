@@ -115,16 +115,15 @@ type use struct {
 // plan is what to take from a page. It does not change.
 type plan struct {
 	selectors []selector
-	// uses has every sample name that is wanted, those of start times too.
+	// uses has every sample name that is wanted, but for the process's start time.
 	uses map[string][]use
 	// families has every name under which a wanted sample's type may be declared.
 	families map[string]bool
 }
 
 func newPlan(selectors []selector) *plan {
-	p := &plan{selectors: selectors, uses: map[string][]use{}, families: map[string]bool{startMetric: true, cpuMetric: true}}
+	p := &plan{selectors: selectors, uses: map[string][]use{}, families: map[string]bool{cpuMetric: true}}
 	want := func(name string, uses ...use) { p.uses[name] = append(p.uses[name], uses...) }
-	want(startMetric)
 	want(cpuMetric)
 	for i, s := range selectors {
 		want(s.metric, use{i, whole})
@@ -143,6 +142,8 @@ func newPlan(selectors []selector) *plan {
 	}
 	return p
 }
+
+func (p *plan) wantsFamily(name string) bool { return p.families[name] || isStartMetric(name) }
 
 const createdSuffix = "_created"
 

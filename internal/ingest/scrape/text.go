@@ -51,7 +51,7 @@ func (p *page) readText(body io.Reader, openMetrics, framed bool) error {
 			continue
 		}
 		name := metricOf(line)
-		if _, wanted := p.uses[string(name)]; !wanted {
+		if _, wanted := p.uses[string(name)]; !wanted && !isStartMetric(string(name)) {
 			if p.markup = p.markup || bytes.HasPrefix(line, []byte("<")); 0 < len(name) && len(name) < len(line) && line[0] != '{' {
 				p.unwanted = append(p.unwanted[:0], line[:len(name)+1]...)
 			}

@@ -22,13 +22,17 @@ func (r rate) most(d time.Duration) int { return r.burst + int(d/r.every) }
 
 // flood has a send a peer all that it may at this moment, each in a datagram of its own, and returns how many that were.
 // Meanwhile a is taken to be heard.
-func (n *network) flood(to *end) (sent int) {
-	for ; n.a.Send(to.self, KindState, nil); sent++ {
+func (n *network) flood(to *end) int { return n.floodWith(to, KindState) }
+
+func (n *network) floodWith(to *end, kind Kind) (sent int) {
+	for ; n.a.Send(to.self, kind, nil); sent++ {
 		n.a.Flush()
 		n.a.allowance.unheard = 0
 	}
 	return sent
 }
+
+var repairRate = purposeRates[repair].usual
 
 // These are package load's timings, as the tests expect them.
 const (
@@ -54,7 +58,7 @@ func TestUnaskedDatagramsKeepToTheReserveAndTheSurplus(t *testing.T) {
 		n.flood(n.b)
 		n.run(100 * ms)
 	}
-	most := reserveRate.most(lasts) + surplusRate.most(lasts)
+	most := repairRate.most(lasts) + surplusRate.most(lasts)
 	if sent := n.datagramsFrom(n.a); sent > most || sent < most*9/10 || n.a.Drops()["allowance"] == 0 {
 		t.Errorf("it sent %d datagrams of %d, and dropped %v", sent, most, n.a.Drops())
 	}
@@ -67,7 +71,7 @@ func TestANodeThatIsNotAcknowledgedSoonHasOnlyItsReserveAndOneAcknowledgementEnd
 	for n.a.Send(n.relay.self, KindState, n.message(1000)) {
 		n.a.Flush()
 	}
-	if sent, most := n.bytesFrom(n.a), unheardRate.burst+(1+reserveRate.burst)*MaxPayload; sent > most {
+	if sent, most := n.bytesFrom(n.a), unheardRate.burst+(1+repairRate.burst)*MaxPayload; sent > most {
 		t.Errorf("it sent %d bytes of %d", sent, most)
 	}
 	n.fate = working
@@ -94,27 +98,24 @@ func TestNoNumberOfSilentPeersDrawsMoreThanTheAllowance(t *testing.T) {
 		}
 		n.more = nil
 		n.run(lasts)
-		if sent, most := n.datagramsFrom(n.a), reserveRate.most(lasts)+surplusRate.most(lasts); sent > most {
+		if sent, most := n.datagramsFrom(n.a), repairRate.most(lasts)+surplusRate.most(lasts); sent > most {
 			t.Errorf("%d peers drew %d datagrams of %d", peers, sent, most)
 		}
 	}
 }
 
-func TestALateNodeSpendsOnlyItsReserveUntilItIsOnTimeAgain(t *testing.T) {
+func TestALateNodeSpendsOnlyItsBudgetUntilItsLatenessHasFaded(t *testing.T) {
 	n := newNetwork(t, ipv4)
 	n.fate = lost
 	n.starve(100*ms, 3)
-	if sent := n.flood(n.b); n.a.Punctual() || sent != reserveRate.burst {
-		t.Errorf("punctual %t; it sent %d datagrams", n.a.Punctual(), sent)
-	}
 	searches := 0
 	for ; n.a.SearchAt() <= n.now.Mono && n.a.Send(n.b.self, KindSearch, nil); searches++ {
 		n.a.Flush()
 	}
-	if searches != probeRate.burst/2 {
-		t.Errorf("it then sent %d searches, which have only their share of the probes", searches)
+	if others := n.flood(n.b); n.a.Punctual() || searches != repairRate.burst/2 || others != repairRate.burst/2 {
+		t.Errorf("punctual %t; it sent %d searches, and then %d other datagrams", n.a.Punctual(), searches, others)
 	}
-	n.run(longestLate)
+	n.run(peakLasts / 2)
 	if sent := n.flood(n.b); !n.a.Punctual() || sent < surplusRate.burst {
 		t.Errorf("punctual %t; it sent %d datagrams", n.a.Punctual(), sent)
 	}
@@ -199,6 +200,66 @@ func TestEachDatagramHeardPaysForOneReplyToItsSender(t *testing.T) {
 	}
 }
 
+// Most timers are on time even on a saturated host, and its peers do answer. Neither earns it more.
+func TestAStarvedNodeKeepsToItsBudgetsThoughItIsPunctualAndAnswered(t *testing.T) {
+	const lasts = 10 * time.Second
+	for name, c := range map[string]struct {
+		send func(*network)
+		rate rate
+	}{
+		"link":   {func(n *network) { n.a.Rest(n.tell(&Channel{}, nil)) }, linkRates.starved},
+		"upkeep": {func(n *network) { n.a.Send(n.b.self, KindSwap, nil) }, purposeRates[upkeep].starved},
+	} {
+		n := newNetwork(t, ipv4)
+		n.starve(time.Second, 3)
+		n.run(longestLate)
+		if !n.a.Punctual() || !n.a.Starved() {
+			t.Fatalf("punctual %t, starved %t", n.a.Punctual(), n.a.Starved())
+		}
+		for range lasts / (100 * ms) {
+			c.send(n)
+			n.run(100 * ms)
+		}
+		if sent := n.datagramsFrom(n.a); sent != c.rate.most(lasts) {
+			t.Errorf("%s: it sent %d datagrams, not %d", name, sent, c.rate.most(lasts))
+		}
+	}
+}
+
+func TestPollsLeaveMostOfAStarvedLinksBudgetToOffers(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.starve(time.Second, 3)
+	polls, offers := 0, 0
+	for n.a.MayPoll(&n.budget) && n.a.afford(n.b.self, KindState, 1, &n.budget) {
+		polls++
+	}
+	for n.a.afford(n.b.self, KindOffer, 1, &n.budget) {
+		offers++
+	}
+	if polls != pollBelow || polls+offers != linkRates.starved.burst {
+		t.Errorf("%d polls left %d offers", polls, offers)
+	}
+}
+
+func TestWhatABudgetHasSpentStaysSpentUpToItsNewBurst(t *testing.T) {
+	var b Budget
+	usual, starved := linkRates.usual, linkRates.starved
+	b.fillAt(usual, 0)
+	for range usual.burst {
+		b.take(usual, 0)
+	}
+	if b.fillAt(starved, 0); b.freeAt(starved) != starved.every {
+		t.Errorf("once starved it pays again at %v", b.freeAt(starved))
+	}
+	left := 0
+	for b.fillAt(usual, 0); b.take(usual, 0); {
+		left++
+	}
+	if left != usual.burst-starved.burst {
+		t.Errorf("afterwards it paid for %d datagrams", left)
+	}
+}
+
 func TestANodeWithNothingLeftStillAcknowledgesAndFillsWaitingDatagrams(t *testing.T) {
 	n := newNetwork(t, ipv4)
 	n.flood(n.relay)
@@ -227,7 +288,7 @@ func TestMessagesThatCanWaitLeaveAShareToOthers(t *testing.T) {
 	for ; n.a.SearchAt() <= n.now.Mono && n.a.Send(n.b.self, KindSearch, nil); spared++ {
 		n.a.Flush()
 	}
-	if left := n.flood(n.b); spared < surplusRate.burst/2 || left < reserveRate.burst/2 {
+	if left := n.flood(n.b); spared < surplusRate.burst/2 || left < repairRate.burst/2 {
 		t.Errorf("%d datagrams could be spared, and left %d", spared, left)
 	}
 }
@@ -262,7 +323,7 @@ func TestAsksAboutThePastLeaveTheReserveToOthers(t *testing.T) {
 	for ; n.a.Send(n.b.self, KindAsk, nil); asks++ {
 		n.a.Flush()
 	}
-	if others := n.flood(n.b); asks != reserveRate.burst || others != reserveRate.burst {
+	if others := n.flood(n.b); asks != purposeRates[reads].starved.burst || others != repairRate.burst {
 		t.Errorf("a late node sent %d asks, and then %d other datagrams", asks, others)
 	}
 }

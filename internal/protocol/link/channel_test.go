@@ -9,7 +9,7 @@ import (
 // tell starts a message from a to b on a channel.
 func (n *network) tell(c *Channel, body []byte) *Transfer {
 	c.Peer = n.b.self
-	return n.a.Tell(c, KindOffer, body, 0, n.now.Mono+time.Minute)
+	return n.a.Tell(c, &n.budget, KindOffer, body, 0, n.now.Mono+time.Minute)
 }
 
 func TestAChannelCarriesEverySizeThroughLossAndRecordsTheAnswer(t *testing.T) {
@@ -64,13 +64,13 @@ func TestAChannelSendsABodyAgainOnlyOnceAPeerAnswers(t *testing.T) {
 
 func TestAChannelHasItsOwnAllowanceWhichProbesDoNotSpend(t *testing.T) {
 	n, c := newNetwork(t, ipv4), &Channel{}
-	n.flood(n.relay)
+	n.floodWith(n.relay, KindSwap)
 	n.sent = nil
-	for range 3 * probeRate.burst {
+	for range 3 * repairRate.burst {
 		n.a.Probe(&Channel{Peer: n.relay.self}, KindProbe, nil, 1, time.Minute)
 		n.a.Flush()
 	}
-	if len(n.sent) != probeRate.burst {
+	if len(n.sent) != repairRate.burst {
 		t.Errorf("the probes' own allowance paid for %d datagrams", len(n.sent))
 	}
 	c.Peer, n.sent = n.b.self, nil
@@ -79,23 +79,23 @@ func TestAChannelHasItsOwnAllowanceWhichProbesDoNotSpend(t *testing.T) {
 	if tries, _ := c.Unanswered(); len(n.sent) > 0 || tries > 0 {
 		t.Errorf("a probe that nothing pays for sent %d datagrams, and counts as %d tries", len(n.sent), tries)
 	}
-	for range 3 * channelRate.burst {
+	for range 3 * linkRates.usual.burst {
 		n.tell(c, nil)
 		n.a.Flush()
 	}
-	if tries, _ := c.Unanswered(); len(n.sent) != channelRate.burst || tries != len(n.sent) {
+	if tries, _ := c.Unanswered(); len(n.sent) != linkRates.usual.burst || tries != len(n.sent) {
 		t.Errorf("the channel sent %d datagrams, and counts %d tries", len(n.sent), tries)
 	}
 }
 
-func TestAnExtraMessageDoesNotSpendItsChannelsAllowance(t *testing.T) {
+func TestAMessageOffTheTreeHasNoLinksBudget(t *testing.T) {
 	n := newNetwork(t, ipv4)
 	n.flood(n.relay)
 	n.sent = nil
-	n.a.Tell(&Channel{Peer: n.b.self}, KindState, nil, Extra, time.Minute)
+	n.a.Tell(&Channel{Peer: n.b.self}, nil, KindState, nil, 0, time.Minute)
 	n.a.Flush()
 	if len(n.sent) > 0 {
-		t.Error("it was sent, though the reserve and the surplus are spent")
+		t.Error("it was sent, though repair's budget and the surplus are spent")
 	}
 }
 
@@ -107,7 +107,7 @@ func TestAnUrgentMessageGoesTwiceOnlyOnALongPath(t *testing.T) {
 	}{{"syd", Urgent, 2}, {"syd", 0, 1}, {"fra", Urgent, 1}} {
 		n := newNetwork(t, ipv4)
 		n.fate = lost
-		n.a.Tell(&Channel{Peer: n.add(c.region).self}, KindState, nil, c.manner, time.Minute)
+		n.a.Tell(&Channel{Peer: n.add(c.region).self}, &Budget{}, KindState, nil, c.manner, time.Minute)
 		n.run(2 * spareGap)
 		if len(n.sent) != c.copies {
 			t.Errorf("%+v: %d copies", c, len(n.sent))
@@ -117,7 +117,7 @@ func TestAnUrgentMessageGoesTwiceOnlyOnALongPath(t *testing.T) {
 
 func TestAChannelsAllowanceIsTheSameInAnEpochOfAnyShorterLength(t *testing.T) {
 	for _, epoch := range []time.Duration{time.Second, referenceEpoch} {
-		n, c := newNetwork(t, ipv4), &Channel{}
+		n, c := newNetwork(t, ipv4), &Budget{}
 		n.a.epoch = epoch
 		paid := 0
 		for ; n.now.Mono <= epoch; n.now.Mono += ms {
@@ -126,7 +126,7 @@ func TestAChannelsAllowanceIsTheSameInAnEpochOfAnyShorterLength(t *testing.T) {
 				paid++
 			}
 		}
-		if want := channelRate.most(referenceEpoch); paid != want {
+		if want := linkRates.usual.most(referenceEpoch); paid != want {
 			t.Errorf("in an epoch of %v it paid for %d datagrams, not %d", epoch, paid, want)
 		}
 	}

@@ -48,7 +48,7 @@ const (
 	regionBit
 	ipv6Bit
 	portBit
-	unawaitedBit
+	newcomerBit
 )
 
 // The flags of a header's extra fields. Those follow it as a frame, so they cost nothing if there are none, and can grow.
@@ -70,6 +70,8 @@ type header struct {
 	to     uint16 // see Endpoint.check
 	// carried is set if a relay is the usual way to the destination. That takes the datagram as direct.
 	carried bool
+	// newcomer is the sender's Endpoint.Newcomer.
+	newcomer bool
 	// guess is set while the sender has yet to find out whether it is reached at its address.
 	guess bool
 	// limit is the longest payload that the sender wants, or zero.
@@ -91,7 +93,7 @@ func (a Addr) senderSize() int { return 4 + int(bitIf(a.is6(), 12)+bitIf(a.port 
 func (h header) append(b []byte) []byte {
 	addr := h.from.Addr
 	flags := bitIf(h.ask, askBit) | bitIf(h.abroad, regionBit) | bitIf(addr.is6(), ipv6Bit) | bitIf(addr.port != usualPort, portBit)
-	b = append(b, flags|bitIf(h.from.Unawaited, unawaitedBit)|byte(h.route))
+	b = append(b, flags|bitIf(h.newcomer, newcomerBit)|byte(h.route))
 	if h.route != direct {
 		b = h.hop.Append(b)
 	}
@@ -148,7 +150,7 @@ func readHeader(r *wire.Reader, region uint32, wall time.Duration) (h header, af
 // readOrigin reads a header as far as the time stamp. That much is the same in every format.
 func readOrigin(r *wire.Reader, region uint32, wall time.Duration) (h header, afterHop int) {
 	flags := r.Byte()
-	h = header{route: route(flags & routeBits), ask: flags&askBit != 0, abroad: flags&regionBit != 0}
+	h = header{route: route(flags & routeBits), ask: flags&askBit != 0, abroad: flags&regionBit != 0, newcomer: flags&newcomerBit != 0}
 	if h.route != direct {
 		h.hop = ReadAddr(r)
 	}
@@ -163,7 +165,7 @@ func readOrigin(r *wire.Reader, region uint32, wall time.Duration) (h header, af
 	if flags&portBit != 0 {
 		h.from.Addr.port = r.Uint16()
 	}
-	h.from.Boot, h.from.Unawaited = r.Uint32(), flags&unawaitedBit != 0
+	h.from.Boot = r.Uint32()
 	now := wall.Milliseconds()
 	h.from.Sent = time.Duration(now+(int64(r.Fixed(5))-now)<<24>>24) * time.Millisecond
 	return h, afterHop

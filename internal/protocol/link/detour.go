@@ -92,7 +92,7 @@ func (e *Endpoint) tryRelays(t *Transfer) {
 
 func (e *Endpoint) tryVia(t *Transfer, via Addr) {
 	// A node that is hardly heard keeps what it has left for finding a way that works.
-	if e.allowance.unheard.freeAt(rate{unheardRate.every, unheardRate.burst / 2}) <= e.now.Mono && e.affordExtra(t.kind, e.trySize(t)) {
+	if e.allowance.unheard.freeAt(unheardRate.share(1, 2)) <= e.now.Mono && e.affordExtra(t.kind, e.trySize(t)) {
 		e.sendTry(t, via)
 	}
 }

@@ -21,7 +21,12 @@ type Welcome struct {
 	AtSource bool
 	// Vouched is the peer's Endpoint.Vouched.
 	Vouched bool
+	// Referrals is what the peer's Endpoint.Refer gave in reply to a Join.
+	Referrals string
 }
+
+// ReferralRoom is the most bytes of referrals in a Welcome. A Join is padded by as many, so that no reply is longer.
+const ReferralRoom = 200
 
 // handshake is the body of a Hello and of its replies, so none is longer than the request.
 type handshake struct {
@@ -32,6 +37,8 @@ type handshake struct {
 	asked   Addr
 	vouched bool // the sender's
 	claim   Addr // only with tested
+	// referrals are in the replies to a hello that joins.
+	referrals []byte
 }
 
 // The flags of a handshake.
@@ -44,23 +51,33 @@ const (
 	quiet
 	// hosts is the sender's Endpoint.mayHost.
 	hosts
+	// joins asks for referrals.
+	joins
 )
 
 // Hello asks whoever is at an address to identify itself. With toSource the reply goes to where the datagram
 // came from, which tests the advertised address. A node that chooses its address has a better test.
-func (e *Endpoint) Hello(to Addr, toSource bool) {
-	switch {
-	case e.tests():
-		e.hello(to, handshake{flags: tested, claim: e.self.Addr})
-	case toSource && e.self.Reachable():
-		e.hello(to, handshake{flags: atSource})
-	default:
-		e.hello(to, handshake{})
-	}
+func (e *Endpoint) Hello(to Addr, toSource bool) { e.hello(to, e.handshake(toSource)) }
+
+// Join is Hello to a seed, which may refer the node to other peers in its reply.
+func (e *Endpoint) Join(seed Addr, toSource bool) {
+	m := e.handshake(toSource)
+	m.flags |= joins
+	e.hello(seed, m)
 }
 
-// HelloToSeed is Hello to a seed that has never replied. It tests the address though another peer has just knocked, since that may be a neighbour.
-func (e *Endpoint) HelloToSeed(to Addr) {
+func (e *Endpoint) handshake(toSource bool) handshake {
+	switch {
+	case e.tests():
+		return handshake{flags: tested, claim: e.self.Addr}
+	case toSource && e.self.Reachable():
+		return handshake{flags: atSource}
+	}
+	return handshake{}
+}
+
+// HelloAfar is Hello to a peer that may be on another network. It tests the address though a peer has just knocked, since that may be a neighbour.
+func (e *Endpoint) HelloAfar(to Addr) {
 	if l := &e.locator; l.proven && l.rest == 0 {
 		l.restUntil = e.now.Mono
 	}
@@ -80,17 +97,20 @@ func (e *Endpoint) hello(to Addr, m handshake) {
 
 // sendHandshake sends a message alone in a datagram, which goes the way that h says.
 func (e *Endpoint) sendHandshake(to Addr, h header, kind Kind, m handshake) {
-	h.from, h.abroad, h.limit = e.sender(), true, e.sizer.limit
+	h.from, h.abroad, h.limit, h.newcomer = e.sender(), true, e.sizer.limit, e.Newcomer
 	b := binary.BigEndian.AppendUint32(nil, uint32(e.epoch.Milliseconds()))
-	b = binary.BigEndian.AppendUint32(wire.AppendInt(b, m.flags&(atSource|tested|quiet)|int(bitIf(e.mayHost(), hosts))), m.boot)
+	b = binary.BigEndian.AppendUint32(wire.AppendInt(b, m.flags&(atSource|tested|quiet|joins)|int(bitIf(e.mayHost(), hosts))), m.boot)
 	b = m.asked.Append(binary.AppendVarint(b, m.sent.Microseconds()))
 	b = wire.AppendBool(b, e.Vouched)
 	if m.flags&tested != 0 {
 		b = m.claim.Append(b)
 	}
+	if m.flags&joins != 0 {
+		b = wire.AppendBytes(b, m.referrals)
+	}
 	if kind == kindHello {
 		// The reply's header may be longer than this one.
-		b = append(b, make([]byte, maxSenderAddrSize-e.self.Addr.senderSize()+maxExtraSize)...)
+		b = append(b, make([]byte, maxSenderAddrSize-e.self.Addr.senderSize()+maxExtraSize+int(bitIf(m.flags&joins != 0, ReferralRoom+1)))...)
 	}
 	e.transmit(to, h, wire.AppendBytes([]byte{byte(kind)}, b))
 }
@@ -110,11 +130,17 @@ func (e *Endpoint) receiveHandshake(source Addr, h header, frames *wire.Reader) 
 	if m.flags&tested != 0 {
 		m.claim = ReadAddr(r)
 	}
+	if m.flags&joins != 0 {
+		m.referrals = r.Bytes(ReferralRoom)
+	}
 	switch roundTrip := e.now.Mono - m.sent; {
 	case r.Err() != nil:
 		e.drop("malformed")
 		return
 	case kind == kindHello:
+		if m.referrals = nil; e.isFromPeer(h, m) {
+			m.referrals = e.refer(source, h, m, r.Len())
+		}
 		e.answerHello(source, h, m)
 	case m.boot != e.boot || roundTrip < 0 || roundTrip > maxAge:
 		e.drop("stale")
@@ -128,21 +154,41 @@ func (e *Endpoint) receiveHandshake(source Addr, h header, frames *wire.Reader) 
 	}
 	if !e.sameEpoch(m) {
 		e.drop("other_epoch_length")
+	} else if e.isFromPeer(h, m) {
+		e.noteNewcomer(h)
 	}
 }
 
+// Epoch returns the length of the node's epochs.
+func (e *Endpoint) Epoch() time.Duration { return e.epoch }
+
 func (e *Endpoint) sameEpoch(m handshake) bool { return m.epoch == e.epoch.Truncate(time.Millisecond) }
 
-// answerHello keeps nothing about the asker, since a hello may be a replay.
+// isFromPeer reports whether a handshake is no replay, and comes from a process that this one can work with.
+func (e *Endpoint) isFromPeer(h header, m handshake) bool {
+	age := e.now.Wall - h.from.Sent
+	return e.sameEpoch(m) && h.from.Boot != e.boot && age <= maxAge && age >= -maxLead
+}
+
+// refer asks the owner for referrals, if the hello wants them and is padded for them. Others may be referred to the asker
+// in turn, unless its address is a guess that the hello has not come from. That is as a rule a private one.
+func (e *Endpoint) refer(source Addr, h header, m handshake, padding int) []byte {
+	if e.Refer == nil || m.flags&joins == 0 || padding <= ReferralRoom {
+		return nil
+	}
+	return e.Refer(h.from, h.from.Reachable() && (m.flags&hosts != 0 || source == h.from.Addr))
+}
+
 func (e *Endpoint) answerHello(source Addr, h header, m handshake) {
 	from, reply, to := h.from.Addr, header{}, source
 	switch {
 	case h.carried:
-		reply, m.flags = header{route: toRelay, hop: from, carried: true}, m.flags&quiet
+		reply, m.flags = header{route: toRelay, hop: from, carried: true}, m.flags&(quiet|joins)
 	case m.flags&tested != 0 && (e.ways.lacks(m.claim) || !e.self.Reachable()):
-		m.flags &= quiet // this node cannot judge
+		m.flags &= quiet | joins // this node cannot judge
 	case m.flags&tested != 0:
 		e.sendHandshake(m.claim, reply, kindKnock, m)
+		m.referrals = nil // Only the knock is taken for a reply.
 	case m.flags&atSource == 0 && from.Reachable() && !e.ways.lacks(from):
 		to = from
 	}
@@ -174,10 +220,9 @@ func (e *Endpoint) welcomed(h header, m handshake) {
 	}
 	if m.epoch == e.epoch && m.flags&atSource == 0 && h.from.Boot != e.boot {
 		e.timed(h, roundTrip)
-		e.replied(h.from, m.sent)
 	}
 	e.owner.Welcomed(Welcome{
 		From: h.from, Asked: m.asked, Epoch: m.epoch, AtSource: m.flags&atSource != 0, Vouched: m.vouched,
-		Ahead: e.ahead(h.from, roundTrip), RoundTrip: roundTrip,
+		Ahead: e.ahead(h.from, roundTrip), RoundTrip: roundTrip, Referrals: string(m.referrals),
 	})
 }

@@ -27,6 +27,8 @@ type network struct {
 	// size is that of the datagram whose fate is asked.
 	size int
 	more []*end
+	// budget pays for what a tells b.
+	budget Budget
 }
 
 type datagram struct {

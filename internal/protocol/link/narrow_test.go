@@ -11,7 +11,7 @@ func TestFirstMessagesFillANarrowLinkInTurn(t *testing.T) {
 	n.fate = n.path(ms, 0, 2)
 	n.warm(append(peers, n.b)...)
 	tell := func(to *end) *Transfer {
-		return n.a.Tell(&Channel{Peer: to.self}, KindTotal, n.message(125_000), First, n.now.Mono+time.Minute)
+		return n.a.Tell(&Channel{Peer: to.self}, &Budget{}, KindTotal, n.message(125_000), First, n.now.Mono+time.Minute)
 	}
 	tell(n.b)
 	n.run(2 * time.Second)
@@ -39,7 +39,7 @@ func TestFirstMessagesFillANarrowLinkInTurn(t *testing.T) {
 func TestASlowPathIsNotNarrow(t *testing.T) {
 	n := newNetwork(t, ipv4)
 	n.fate = n.path(300*ms, 0, 100)
-	sent := n.a.Tell(&Channel{Peer: n.b.self}, KindOffer, n.message(125_000), First, n.now.Mono+time.Minute)
+	sent := n.a.Tell(&Channel{Peer: n.b.self}, &Budget{}, KindOffer, n.message(125_000), First, n.now.Mono+time.Minute)
 	n.run(5 * time.Second)
 	if !sent.Acked() || n.a.Narrow() {
 		t.Errorf("acknowledged: %v, narrow: %v", sent.Acked(), n.a.Narrow())

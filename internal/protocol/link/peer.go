@@ -112,8 +112,6 @@ type Sender struct {
 	Peer
 	// Boot tells the processes of one node apart.
 	Boot uint32
-	// Unawaited is set if the fleet's windows may not wait for the sender.
-	Unawaited bool
 	// Sent is the sender's wall clock at sending, to the millisecond.
 	Sent time.Duration
 }

@@ -11,11 +11,12 @@ type chatter struct {
 	n        *network
 	peers    []*end
 	channels []Channel
+	budgets  []Budget
 	latest   []*Transfer
 }
 
 func (n *network) chatter(peers ...*end) *chatter {
-	c := &chatter{n: n, peers: peers, latest: make([]*Transfer, len(peers))}
+	c := &chatter{n: n, peers: peers, budgets: make([]Budget, len(peers)), latest: make([]*Transfer, len(peers))}
 	for _, p := range peers {
 		c.channels = append(c.channels, Channel{Peer: p.self})
 	}
@@ -29,7 +30,7 @@ func (c *chatter) chat(d time.Duration) int {
 	for stop := n.now.Mono + d; n.now.Mono < stop; n.run(10 * ms) {
 		for i := range c.channels {
 			n.a.Rest(c.latest[i])
-			c.latest[i] = n.a.Tell(&c.channels[i], KindState, n.message(200), 0, n.now.Mono+time.Minute)
+			c.latest[i] = n.a.Tell(&c.channels[i], &c.budgets[i], KindState, n.message(200), 0, n.now.Mono+time.Minute)
 			n.a.Send(c.channels[i].Peer, KindSearch, n.message(200))
 			c.peers[i].Send(n.a.self, KindState, n.message(8))
 		}

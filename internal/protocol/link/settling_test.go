@@ -19,7 +19,7 @@ func TestSettlementSpendsNothingOfTheLivePaths(t *testing.T) {
 	if !n.a.heard() || n.a.silences > 0 {
 		t.Errorf("heard: %v; %d peers are taken to be silent", n.a.heard(), n.a.silences)
 	}
-	if left := n.flood(n.b); left < surplusRate.burst+reserveRate.burst {
+	if left := n.flood(n.b); left < surplusRate.burst+repairRate.burst {
 		t.Errorf("the live path has %d datagrams left", left)
 	}
 }

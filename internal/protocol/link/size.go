@@ -20,8 +20,8 @@ const (
 	// stallsToDoubt is how often a peer must answer a probe and not get the message before the path is tested.
 	// Under strain a queue is the likelier cause, but the retries on such a path may be what strains the node.
 	stallsToDoubt, strainedStalls = 2, 6
-	// A message that is sent only once can show no such thing. So one of over doubtAbove bytes has its path tested, once in doubtLasts.
-	doubtAbove, doubtLasts = 900, 10 * time.Minute
+	// SafeBody is the longest message that is sent only once with no test. Such a message can show no stall, so a longer one has its path tested, once in doubtLasts.
+	SafeBody, doubtLasts = 900, 10 * time.Minute
 	// sizingRest lies between two tests. A limit is tested again after that, and after twice as long each time.
 	sizingRest = 2 * time.Second
 	// sizingGap is the most time between the rounds of a test, unless replies have met a queue.
@@ -80,7 +80,7 @@ func (e *Endpoint) stalled(t *Transfer) {
 
 // doubtSize is told of each message that is sent only once.
 func (e *Endpoint) doubtSize(to Peer, size int) {
-	if size <= doubtAbove || e.Strained() {
+	if size <= SafeBody || e.Strained() {
 		return
 	}
 	if _, tested := e.sizer.tested.get(to.Addr); !tested {

@@ -77,7 +77,7 @@ func TestANeighboursEarlyKnockDoesNotPutOffTheSeedsTrial(t *testing.T) {
 	n.a.Choose()
 	n.a.Hello(n.relay.self.Addr, false)
 	n.run(50 * ms)
-	n.a.HelloToSeed(n.b.self.Addr)
+	n.a.HelloAfar(n.b.self.Addr)
 	for range 1000 {
 		n.run(ms)
 		n.flying = slices.DeleteFunc(n.flying, func(d datagram) bool { return d.from == n.b && IsKnock(d.payload) })

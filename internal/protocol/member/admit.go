@@ -46,10 +46,11 @@ func (t *Table) admit(list *[]Contact, at int, c Contact) bool {
 
 // replaces reports whether a live contact takes another's place, and if so charges the allowance for that.
 func (t *Table) replaces(c, old Contact) bool {
-	if t.worth(old)+staleAfter >= t.worth(c) || old.greeted && t.spent()+turnoverGap > t.now.Mono {
+	isCharged := old.greeted || !t.filling
+	if t.worth(old)+staleAfter >= t.worth(c) || isCharged && t.spent()+turnoverGap > t.now.Mono {
 		return false
 	}
-	if old.greeted {
+	if isCharged {
 		t.turnedOver = t.spent() + turnoverGap
 	}
 	return true

@@ -30,19 +30,35 @@ func (t *Table) AppendContacts(b []byte, contacts []Contact) []byte {
 	b = wire.AppendInt(b, len(contacts))
 	region := t.self.Region
 	for _, c := range contacts {
-		head := t.age(c.Seen) << 2
-		if c.Down {
-			head |= downBit
-		}
-		if c.ID.Region == region {
-			b = wire.AppendInt(b, head)
-		} else {
-			region = c.ID.Region
-			b = binary.BigEndian.AppendUint32(wire.AppendInt(b, head|newRegionBit), region)
-		}
-		b = c.Addr.Append(binary.BigEndian.AppendUint64(b, c.ID.Node))
+		b, region = t.appendContact(b, c, region), c.ID.Region
 	}
 	return b
+}
+
+func (t *Table) appendContact(b []byte, c Contact, previousRegion uint32) []byte {
+	head := t.age(c.Seen) << 2
+	if c.Down {
+		head |= downBit
+	}
+	if c.ID.Region == previousRegion {
+		b = wire.AppendInt(b, head)
+	} else {
+		b = binary.BigEndian.AppendUint32(wire.AppendInt(b, head|newRegionBit), c.ID.Region)
+	}
+	return c.Addr.Append(binary.BigEndian.AppendUint64(b, c.ID.Node))
+}
+
+// fitting returns as many of the first contacts as AppendContacts writes in so many bytes.
+func (t *Table) fitting(contacts []Contact, room int) []Contact {
+	var scratch [48]byte
+	room -= len(wire.AppendInt(scratch[:0], len(contacts)))
+	region := t.self.Region
+	for i, c := range contacts {
+		if room, region = room-len(t.appendContact(scratch[:0], c, region)), c.ID.Region; room < 0 {
+			return contacts[:i]
+		}
+	}
+	return contacts
 }
 
 // ReadContacts reads what a node in the given region wrote with AppendContacts.

@@ -5,23 +5,25 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/link"
 )
 
 // A seed cannot fill the tables of a whole fleet, and its own few contacts could not either. So once a crowd is joining,
-// it only refers each node to the nearest of those that came before. Every node is then given out about as often.
+// its welcome refers each node to the nearest of those that came before, and the node sends it nothing more.
+// Every node is then given out about as often.
 
 const (
 	// A crowd is over crowdSize nodes that join through one peer, or over crowdRate of them a second.
 	crowdSize, crowdRate = 192, 20
 	joinGap              = time.Second / crowdRate
-	// referrals is how many peers each gets.
-	referrals = 4
+	// A crowd's last nodes come late, since they have backed off. So it is remembered for up to crowdLasts.
+	crowdLasts = 20 * time.Second
 	// maxClusters bounds a seed's memory of a crowd to about 10 MB.
 	maxClusters = 1 << 16
 )
 
 // crowdDepths are numbers of leading bits, of the region's hash and then of the node's, the most first.
-var crowdDepths = [...]int{44, 40, 36, 32, 12, 8, 4, 0}
+var crowdDepths = [...]int{46, 43, 40, 37, 34, 32, 12, 8, 4, 0}
 
 // joiners are the nodes that have lately joined through this one.
 type joiners struct {
@@ -31,28 +33,41 @@ type joiners struct {
 	last map[uint64]Contact
 }
 
-// add notes a node that joins. It returns the peers to refer that to, if it is one of a crowd.
-func (c *joiners) add(joiner Contact) (peers []Contact) {
+// refer is link.Endpoint's Refer. It returns nothing unless the node is one of a crowd.
+func (g *Gossip) refer(joiner link.Sender, isReachable bool) []byte {
+	earlier := g.crowd.add(Contact{Peer: joiner.Peer, Seen: g.now.Mono}, isReachable)
+	if len(earlier) == 0 || !g.crowd.isCrowd(g.now.Mono) {
+		return nil
+	}
+	// One of the seed's own contacts ties the crowd to the fleet, and to the other seeds' crowds.
+	var chosen []Contact
+	if at := g.rand.IntN(max(g.Len(), 1)); at < len(g.home) {
+		chosen = g.sample(nil, g.home, 1)
+	} else {
+		chosen = g.sample(nil, g.far, 1)
+	}
+	chosen = slices.DeleteFunc(chosen, func(c Contact) bool { return c.ID == joiner.ID })
+	return g.AppendContacts(nil, g.fitting(append(chosen, earlier...), link.ReferralRoom))
+}
+
+// add counts a node that joins, and returns the last to have come from each of its clusters, the nearest first.
+func (c *joiners) add(joiner Contact, isReachable bool) (earlier []Contact) {
 	if c.last == nil {
 		c.last = map[uint64]Contact{}
 	}
-	c.servedAt = min(max(c.servedAt, joiner.Seen)+joinGap, joiner.Seen+2*crowdSize*joinGap)
+	c.servedAt = min(max(c.servedAt, joiner.Seen)+joinGap, joiner.Seen+crowdLasts)
 	id := uint64(joiner.ID.Region)<<32 | joiner.ID.Node>>32
 	for _, depth := range crowdDepths {
 		cluster := ident.Mix(id>>(64-depth), uint64(depth), 0)
-		earlier, found := c.last[cluster]
-		isNew := found && earlier.ID != joiner.ID && !slices.ContainsFunc(peers, func(p Contact) bool { return p.ID == earlier.ID })
-		if isNew && (len(peers) < referrals-1 || depth == 0) {
-			peers = append(peers, earlier)
+		last, found := c.last[cluster]
+		if found && last.ID != joiner.ID && !slices.ContainsFunc(earlier, func(p Contact) bool { return p.ID == last.ID }) {
+			earlier = append(earlier, last)
 		}
-		if found || len(c.last) < maxClusters {
+		if isReachable && (found || len(c.last) < maxClusters) {
 			c.last[cluster] = joiner
 		}
 	}
-	if !c.isCrowd(joiner.Seen) {
-		return nil
-	}
-	return peers
+	return earlier
 }
 
 func (c *joiners) isCrowd(now time.Duration) bool { return c.servedAt > now+crowdSize*joinGap }

@@ -22,6 +22,8 @@ type crowd struct {
 	at      map[netip.AddrPort]*joined
 	flying  []func()
 	sent    int
+	// oddsOfLack are those at which the nodes take each contact to be missing from an answer.
+	oddsOfLack float64
 }
 
 type joined struct {
@@ -68,6 +70,7 @@ func (c *crowd) run(d time.Duration) {
 		for _, j := range c.members {
 			j.link.Step()
 			j.Step(len(c.members))
+			j.Introduce(func(ident.ID) float64 { return c.oddsOfLack })
 			j.link.Flush()
 		}
 	}
@@ -98,6 +101,7 @@ func coldStart(t *testing.T, neighbours int) {
 			if incomplete > 0 {
 				t.Errorf("%d tables are incomplete at the third close", incomplete)
 			}
+			c.oddsOfLack = 1
 			c.run(time.Minute)
 			c.sent = 0
 			c.run(45 * time.Second)

@@ -1,18 +1,32 @@
 package member
 
 import (
+	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
 )
 
 const (
 	// An unconnected node says hello every firstHello, slowing to slowestHello.
-	firstHello   = 200 * time.Millisecond
-	slowestHello = time.Second
+	firstHello, slowestHello = 200 * time.Millisecond, time.Second
+	// One that has never had a reply may be one of a crowd that fills the seeds' sockets. It waits firstJoin, which
+	// outlasts most round trips, and twice as long after every second round, up to slowestJoin.
+	firstJoin, slowestJoin = 250 * time.Millisecond, 4 * time.Second
+	// Its first singleRounds, which take 11 s, each go to one seed. Any other round goes to seedsAtOnce.
+	// With short epochs it has one such round for each second of an epoch, or heavy loss would cost it its first answers.
+	singleRounds, seedsAtOnce = 9, 3
+	// One that another seed has referred asks its own up to ownSeedTries times more.
+	ownSeedTries = 3
+	// A node whose referrals are silent asks for others, up to maxReferrals times. It then makes do with the seed.
+	maxReferrals = 3
+	// afarTries is how many distant peers a new node asks to test its address, until one replies.
+	afarTries = 3
 	// A connected node tries one lost contact every probeGap.
 	probeGap = 5 * time.Second
 	// The few that are left of a fleet try as often as a remnant of so many would. Seeds that come back on empty disks can find it in no other way.
@@ -23,6 +37,8 @@ const (
 	// Remembered contacts get contactRounds rounds of hellos before the seeds are
 	// troubled, or the seeds would serve every restart in the fleet.
 	contactRounds = 4
+	// A new process then makes contactPasses over all of them, each of passRounds.
+	contactPasses, passRounds = 4, 4
 	// lonelyAfter is the silence after which a node counts as unconnected again.
 	lonelyAfter = 2 * watchfulSwap
 	// A connected node asks each seed that has not replied to it seedTries times, or for as long as the fleet needs.
@@ -30,8 +46,6 @@ const (
 	seedTries = 10
 	// In a fleet of over largeFleet nodes it does so only if the fleet needs that, and begins within seedsWithin.
 	largeFleet, seedsWithin = 1024, 2 * time.Minute
-	// The first singleRounds of hellos to the seeds each go to one.
-	singleRounds = 6
 	// maxSeeds bounds the seed addresses.
 	maxSeeds = 64
 )
@@ -41,16 +55,29 @@ type Joiner struct {
 	*Gossip
 	seeds      []link.Addr
 	own        []link.Addr // addresses that are this node's
-	isSeed     bool
 	unresolved []string
-	// reached are the seeds that have replied.
-	reached []link.Addr
+	// reached are the seeds that have replied, and who has at each. ownSeeds is how many more lead to this node.
+	reached  map[link.Addr]ident.ID
+	ownSeeds int
 	// NeedSeeds is set while the fleet has never reached most of its seeds.
-	NeedSeeds     bool
+	NeedSeeds bool
+	// IsLast is set if the node has outlasted all the rest of its fleet. Its seeds may never be back.
+	IsLast        bool
 	seedRounds    int
 	nextSeedRound time.Duration
-	// seedsAt is when a node of a large fleet may begin to ask them, and joinedAt when it asked one for its first contacts.
-	seedsAt, joinedAt time.Duration
+	// seedsAt is when a node of a large fleet may begin to ask them.
+	seedsAt time.Duration
+	// referrals counts the seeds' replies that have referred the node to others.
+	referrals int
+	// isRefused is set once a peer has replied that the node cannot work with.
+	isRefused bool
+	// waited is how many rounds the last of them took. The node's own seed has been asked ownTries times since, and is next at ownAt.
+	waited, ownTries int
+	ownAt            time.Duration
+	// afar is the last distant peer that was asked to test the address, at afarAt. afarLeft is how many more may be.
+	afar     link.Addr
+	afarAt   time.Duration
+	afarLeft int
 	// connectedUntil is lonelyAfter past the last datagram from a peer.
 	connectedUntil time.Duration
 	rounds         int
@@ -61,13 +88,13 @@ type Joiner struct {
 // NewJoiner returns a joiner with no seeds.
 func NewJoiner(g *Gossip) *Joiner {
 	seedsAt := g.now.Mono + patience + time.Duration(g.self.Node%uint64(seedsWithin))
-	return &Joiner{Gossip: g, own: []link.Addr{g.link.Self().Addr}, next: g.now.Mono, connectedUntil: g.now.Mono, seedsAt: seedsAt}
+	return &Joiner{Gossip: g, own: []link.Addr{g.link.Self().Addr}, next: g.now.Mono, connectedUntil: g.now.Mono, reached: map[link.Addr]ident.ID{}, seedsAt: seedsAt, afarLeft: afarTries}
 }
 
 // SetSeeds replaces the seeds. Unresolved names those whose addresses are not known yet.
 func (j *Joiner) SetSeeds(seeds []link.Addr, unresolved []string) {
 	others := slices.DeleteFunc(slices.Clone(seeds), func(a link.Addr) bool { return slices.Contains(j.own, a) })
-	j.isSeed, others = len(others) < len(seeds), others[:min(len(others), maxSeeds)]
+	j.ownSeeds, others = len(seeds)-len(others), others[:min(len(others), maxSeeds)]
 	if slices.ContainsFunc(others, func(a link.Addr) bool { return !slices.Contains(j.seeds, a) }) {
 		j.seedRounds, j.nextSeedRound = 0, j.now.Mono
 		if !j.connected() {
@@ -75,29 +102,37 @@ func (j *Joiner) SetSeeds(seeds []link.Addr, unresolved []string) {
 		}
 	}
 	j.seeds, j.unresolved = others, unresolved
-	j.reached = slices.DeleteFunc(j.reached, func(a link.Addr) bool { return !slices.Contains(others, a) })
+	maps.DeleteFunc(j.reached, func(a link.Addr, _ ident.ID) bool { return !slices.Contains(others, a) })
 }
 
 // Alone reports whether the node knows of no other, and so is a network by itself.
-func (j *Joiner) Alone() bool { return !j.HasSeeds() && j.Len() == 0 }
+func (j *Joiner) Alone() bool { return (!j.HasSeeds() || j.IsLast) && j.Len() == 0 }
 
 // HasSeeds reports whether the node was given any seed but itself.
 func (j *Joiner) HasSeeds() bool { return len(j.seeds)+len(j.unresolved) > 0 }
 
 // ReachedMostSeeds reports whether over half of the seeds have replied. A seed has reached itself.
 func (j *Joiner) ReachedMostSeeds() bool {
-	self := 0
-	if j.isSeed {
-		self = 1
-	}
+	self := min(j.ownSeeds, 1)
 	return 2*(len(j.reached)+self) > len(j.seeds)+len(j.unresolved)+self
+}
+
+func (j *Joiner) hasReached(seed link.Addr) bool {
+	_, has := j.reached[seed]
+	return has
+}
+
+// SeedAliases returns how many of the seeds' addresses are known to lead to a node that another leads to as well.
+func (j *Joiner) SeedAliases() int {
+	nodes := slices.Compact(slices.SortedFunc(maps.Values(j.reached), ident.ID.Compare))
+	return len(j.reached) - len(nodes) + max(j.ownSeeds-1, 0)
 }
 
 // UnreachedSeeds names the seeds that have not replied.
 func (j *Joiner) UnreachedSeeds() []string {
 	names := slices.Clone(j.unresolved)
 	for _, a := range j.seeds {
-		if !slices.Contains(j.reached, a) {
+		if !j.hasReached(a) {
 			names = append(names, a.String())
 		}
 	}
@@ -144,38 +179,56 @@ func (j *Joiner) followMove() {
 // IsSelf records that a seed address leads to this very process.
 func (j *Joiner) IsSelf(a link.Addr) {
 	if at := slices.Index(j.seeds, a); at >= 0 && len(j.own) <= maxSeeds {
-		j.seeds, j.own, j.isSeed = slices.Delete(j.seeds, at, at+1), append(j.own, a), true
+		j.seeds, j.own, j.ownSeeds = slices.Delete(j.seeds, at, at+1), append(j.own, a), j.ownSeeds+1
 	}
 }
 
 // Welcomed takes the reply to a hello from a peer that this node can work with.
 func (j *Joiner) Welcomed(w link.Welcome) {
-	wasConnected, isContact := j.connected(), j.isContact(w.From.ID)
-	if !wasConnected && j.Len() == 0 && !j.isSeed && w.From.ID != j.self {
-		j.joinedAt = j.now.Mono
-		j.join(w.From.Peer)
+	if w.Asked == j.afar {
+		j.afarLeft = 0
 	}
-	j.Heard(w.From.Peer)
-	if !slices.Contains(j.seeds, w.Asked) {
-		return
-	}
-	if !slices.Contains(j.reached, w.Asked) {
-		j.reached = append(j.reached, w.Asked)
-	}
-	if w.From.ID != j.self && w.From.Reachable() {
+	isSeed := slices.Contains(j.seeds, w.Asked)
+	if isSeed && w.From.ID != j.self && w.From.Reachable() {
 		j.knownSeeds.add(w.From.Peer, maxSeeds)
 	}
-	if wasConnected && j.sparesSeeds() && !isContact && j.Len() > 1 {
-		j.Remove(w.From.ID.Prefix(ident.LeafDepth))
-		j.reached = slices.DeleteFunc(j.reached, func(a link.Addr) bool { return a == w.Asked }) // It is asked again if the fleet is small.
-	} else if wasConnected && !j.sparesSeeds() {
+	if isSeed {
+		j.reached[w.Asked] = w.From.ID
+	}
+	if len(w.Referrals) > 0 {
+		j.takeReferrals(w)
+		return
+	}
+	wasConnected := j.connected()
+	if !wasConnected && j.LiveCount() == 0 && j.ownSeeds == 0 && w.From.ID != j.self && j.heard == 0 {
+		j.join(w.From.Peer)
+	}
+	if j.Heard(w.From.Peer); isSeed && wasConnected {
 		j.Swap(w.From.Peer) // which also tells the seed that it is held
 	}
 }
 
-// sparesSeeds reports whether a seed's welcome is only a late one, which may be among a crowd's.
-func (j *Joiner) sparesSeeds() bool {
-	return j.IsJoining() || j.referred && j.now.Mono < j.joinedAt+patience
+// Refused takes the reply to a hello from a peer with another clock or epoch length. Only the other seeds
+// can tell which of the two is wrong, so the node no longer backs off.
+func (j *Joiner) Refused() {
+	if !j.isRefused && !j.connected() {
+		j.next = j.now.Mono
+	}
+	j.isRefused = true
+}
+
+// takeReferrals turns to the peers that a seed has named. The seed is no contact, or a whole crowd would swap with it.
+func (j *Joiner) takeReferrals(w link.Welcome) {
+	peers := j.ReadContacts(wire.NewReader([]byte(w.Referrals)), w.From.ID.Region)
+	for _, c := range peers {
+		j.Learn(c)
+	}
+	if len(peers) > 0 && !j.connected() && !j.IsJoining() {
+		j.referred, j.referrals, j.waited, j.rounds = true, j.referrals+1, j.rounds, 0
+		j.ownAt = j.now.Mono + j.joinGap(j.waited-1)
+		j.next = j.now.Mono + patience
+		j.join(slices.MinFunc(peers, func(a, b Contact) int { return nearer(j.self, a.ID, b.ID) }).Peer)
+	}
 }
 
 // Step says hello as due, swaps contacts, and returns when it next has work.
@@ -189,14 +242,14 @@ func (j *Joiner) Step(fleet int) time.Duration {
 			j.search()
 		}
 	}
-	return min(j.next, j.askSeeds(), j.Gossip.Step(), j.stepLodging())
+	return min(j.next, j.askSeeds(), j.askOwnSeed(), j.testAfar(), j.Gossip.Step(), j.stepLodging())
 }
 
 // askSeeds says hello to the seeds that have not replied, and returns when it next will.
 func (j *Joiner) askSeeds() time.Duration {
 	if j.seekSeeds {
 		j.seekSeeds, j.seedRounds, j.nextSeedRound = false, 0, j.now.Mono
-	} else if _, fleet := j.Size(j.self.Region); j.seedRounds == 0 && !j.isSeed && (j.referred || fleet > largeFleet) {
+	} else if _, fleet := j.Size(j.self.Region); j.seedRounds == 0 && j.ownSeeds == 0 && (j.referred || fleet > largeFleet) {
 		if !j.NeedSeeds {
 			return clock.Never
 		} else if j.now.Mono < j.seedsAt {
@@ -208,8 +261,8 @@ func (j *Joiner) askSeeds() time.Duration {
 	}
 	if j.now.Mono >= j.nextSeedRound {
 		for _, a := range j.seeds {
-			if !slices.Contains(j.reached, a) {
-				j.link.HelloToSeed(a)
+			if !j.hasReached(a) {
+				j.link.HelloAfar(a)
 			}
 		}
 		j.nextSeedRound = j.now.Mono + min(2*firstHello<<min(j.seedRounds/2, 8), probeGap)
@@ -221,27 +274,90 @@ func (j *Joiner) askSeeds() time.Duration {
 func (j *Joiner) search() {
 	// Now and then a reply is asked for at the source, to learn if only the advertised address is at fault.
 	atSource := j.rounds%4 == 3
+	j.searchContacts(atSource)
+	isNew := j.heard == 0 && j.ownSeeds == 0
+	gap, atOnce, say := min(firstHello<<min(j.rounds/2, 8), slowestHello), seedsAtOnce, j.link.Hello
+	if isNew && j.referrals < maxReferrals {
+		say = j.link.Join
+	}
+	if isNew && !j.isRefused && j.rounds < min(singleRounds, int(j.link.Epoch()/time.Second)) {
+		atOnce = 1
+	}
+	if isNew && !j.isRefused && (j.Len() == 0 || j.referred) {
+		gap = j.joinGap(j.rounds)
+	}
+	if j.Len() == 0 || j.referred && isNew || j.rounds >= contactRounds {
+		for i := range min(len(j.seeds), atOnce) {
+			say(j.seeds[(j.ownSeed()+j.rounds*atOnce+i)%len(j.seeds)], atSource)
+		}
+	}
+	j.next = j.now.Mono + gap
+	j.rounds++
+}
+
+// searchContacts says hello to a few at random. A process that has reached nobody may have a link to only one
+// of its saved contacts, so once a few have been silent it tries them all in turn.
+func (j *Joiner) searchContacts(atSource bool) {
+	if turn := j.rounds - contactRounds; j.heard == 0 && !j.referred && turn >= 0 && turn < contactPasses*passRounds {
+		for i, c := range slices.Concat(j.home, j.far) {
+			if i%passRounds == turn%passRounds {
+				j.link.Hello(c.Addr, false)
+			}
+		}
+	}
 	for _, list := range [][]Contact{j.home, j.home, j.far} {
 		if len(list) > 0 {
 			j.link.Hello(list[j.rand.IntN(len(list))].Addr, atSource)
 		}
 	}
-	if j.Len() == 0 || j.rounds >= contactRounds {
-		atOnce := 3
-		if j.rounds < singleRounds && !j.isSeed {
-			atOnce = 1
+}
+
+func (j *Joiner) joinGap(tries int) time.Duration {
+	gap := min(firstJoin<<min(max(tries, 0)/2, 8), slowestJoin, max(j.link.Epoch()*2/5, slowestHello))
+	return gap*3/4 + time.Duration(j.rand.Int64N(int64(gap/2)))
+}
+
+// ownSeed returns the index of the seed that the node asks first. Neighbours have the same, so that it refers them to each other.
+func (j *Joiner) ownSeed() int {
+	index, _ := bits.Mul64(j.self.Node, uint64(len(j.seeds)))
+	return int(index)
+}
+
+// askOwnSeed asks that for referrals too, if another has been quicker, and returns when it next will.
+// The nodes that two seeds refer know nothing of each other's neighbours, unless some are referred by both.
+func (j *Joiner) askOwnSeed() time.Duration {
+	if !j.referred || j.ownTries >= ownSeedTries || len(j.seeds) == 0 || j.hasReached(j.seeds[j.ownSeed()]) {
+		return clock.Never
+	}
+	if j.now.Mono >= j.ownAt {
+		j.ownTries++
+		j.ownAt = j.now.Mono + j.joinGap(j.waited+j.ownTries)
+		j.link.Join(j.seeds[j.ownSeed()], false)
+	}
+	return j.ownAt
+}
+
+// testAfar has a distant peer test the node's address once the table has filled, and returns when it next will.
+// The seeds may share a private network with the node. The reply is a second opinion of its clock too.
+func (j *Joiner) testAfar() time.Duration {
+	if j.afarLeft == 0 || j.hungry() || !j.connected() {
+		return clock.Never
+	}
+	if j.now.Mono >= j.afarAt {
+		p, ok := j.PickFar()
+		if !ok {
+			p, ok = j.Any()
 		}
-		for i := range min(len(j.seeds), atOnce) {
-			j.link.Hello(j.seeds[(int(j.self.Node%maxSeeds)+j.rounds*atOnce+i)%len(j.seeds)], atSource)
+		if j.afar, j.afarAt, j.afarLeft = p.Addr, j.now.Mono+slowestHello+4*j.link.Queueing(), j.afarLeft-1; ok {
+			j.link.HelloAfar(p.Addr)
 		}
 	}
-	j.next = j.now.Mono + min(firstHello<<min(j.rounds/2, 8), slowestHello)
-	j.rounds++
+	return j.afarAt
 }
 
 func (j *Joiner) probe(fleet int) {
 	gap := probeGap
-	if live := Live(j.home) + Live(j.far); 2*live < j.Len() && live < remnant {
+	if live := j.LiveCount(); 2*live < j.Len() && live < remnant {
 		gap = probeGap * time.Duration(live+1) / remnant
 	}
 	j.next = j.now.Mono + gap/2 + time.Duration(j.rand.Int64N(int64(gap)))

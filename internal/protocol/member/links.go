@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,7 +9,6 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
-	"peerstat/internal/protocol/load"
 )
 
 const (
@@ -19,27 +19,16 @@ const (
 	maxLately = 32
 	// SmallFleet is the largest in which a node remembers all that it hears of, since it can afford to try them all.
 	SmallFleet = 64
-	// New contacts are greeted after greetDelay, in which a filling table replaces many of them again.
-	// One that does not reply to greetTries, as far apart, is down.
+	// New neighbours are greeted after greetDelay, in which some are replaced again. One that does not reply to greetTries is down.
 	// Link's retries would cost five times as much for a node that is only remembered by others.
 	greetTries = 5
 	greetDelay = time.Second
-	// greetingLasts is the minute between saves, and as long again for a restart.
-	greetingLasts = 2 * time.Minute
-	// A burst of greetings doubles while most of the last was answered, and falls back otherwise:
-	// replies that are late for a congested network must not bring more greetings.
-	leastBurst, firstBurst, mostBurst = 2, 8, 64
+	// Introduce greets up to introduceBurst contacts every introduceGap, and each again after its timeout.
+	introduceBurst, introduceGap = 16, 100 * time.Millisecond
+	// Of the contacts that are less than likely to be lacking, it begins only maxGuesses in an epoch. A few crashes
+	// in every region would otherwise have the whole fleet greet all its contacts at once.
+	likely, maxGuesses = 0.5, 4
 )
-
-// burst is the greetings last sent together.
-type burst struct{ limit, sent, answered int }
-
-func (b burst) next() burst {
-	if 2*b.answered < b.sent {
-		return burst{limit: max(b.limit/4, leastBurst)}
-	}
-	return burst{limit: min(max(b.limit, 2*b.answered), mostBurst)}
-}
 
 // latest is the peers most lately added, oldest first.
 type latest []link.Peer
@@ -93,113 +82,117 @@ func (t *Table) hearOf(c Contact) {
 }
 
 // Holders returns the nodes that have said that they hold this one, for AppendContacts.
-// The node itself comes last, if all its contacts know that it holds them.
-func (g *Gossip) Holders() (holders []Contact) {
-	for _, p := range g.holders {
-		holders = append(holders, Contact{Peer: p, Seen: g.now.Mono})
-	}
-	if !g.ungreeted && g.link.Self().Reachable() {
-		holders = append(holders, Contact{Peer: g.link.Self(), Seen: g.now.Mono})
+func (t *Table) Holders() (holders []Contact) {
+	for _, p := range t.holders {
+		holders = append(holders, Contact{Peer: p, Seen: t.now.Mono})
 	}
 	return holders
 }
 
-// RestoreHolders takes what Holders returned to an earlier process, some time ago. Its holders do not know that it has restarted.
-// Nor need its contacts abroad, if it is soon back at the same address and has neighbours to tell it of a predecessor.
-func (t *Table) RestoreHolders(holders []Contact, self link.Peer, age time.Duration) {
+// RestoreHolders takes what Holders returned to an earlier process. They do not know that it has restarted.
+func (t *Table) RestoreHolders(holders []Contact) {
 	for _, c := range holders {
 		t.heldBy(c.Peer)
 	}
-	if len(holders) > 0 && holders[len(holders)-1].Peer == self && age < greetingLasts && Live(t.home) >= Neighbours {
-		for i := range t.far {
-			t.far[i].greeted = true
-		}
-	}
 }
 
-// stepGreetings tells new contacts that this node holds them, and returns when it next will.
+// A link works from either end only if both know of it. To tell every contact that it is held would be most of the cost of a
+// start, so a node tells only its neighbours, which must keep track of it. It tells another once an answer may lack that one.
+
+// stepGreetings tells new neighbours that this node holds them, and returns when it next will.
 func (g *Gossip) stepGreetings() time.Duration {
+	// Nodes that start together find each other by their swaps, and have no earlier process to be followed.
+	if _, fleet := g.Size(g.self.Region); g.referred || fleet == 0 && g.Len() > 2*Neighbours {
+		g.isInCrowd = true
+	}
+	if g.isInCrowd {
+		return clock.Never
+	}
 	if g.now.Mono >= g.greetAt {
 		g.greetAt, g.ungreeted = clock.Never, false
-		g.greet(greetTries)
-		for _, c := range slices.Concat(g.home, g.far) {
-			if c.greetings > greetTries && !c.greeted {
-				g.Silent(c.Peer)
+		for _, near := range g.Toward(g.self, Neighbours) {
+			if c := g.contact(near.ID); !c.greeted {
+				g.ungreeted = true
+				g.greet(c)
 			}
 		}
 	}
 	if g.ungreeted && g.greetAt == clock.Never {
-		g.greetAt = g.now.Mono + greetDelay + 4*g.link.Queueing()
+		g.greetAt = g.now.Mono + greetDelay/2 + time.Duration(g.rand.Int64N(int64(greetDelay))) + 4*g.link.Queueing()
 	}
 	return g.greetAt
 }
 
-// greet greets the contacts that have not replied, and have been greeted at most so often.
-func (g *Gossip) greet(tried uint8) {
-	g.burst = g.burst.next()
-	// A filling table still chooses among the nodes abroad. Those are many, so they also wait at the first sign of a queue.
-	abroad := !g.hungry() && g.link.StretchSince(g.now.Mono-greetDelay) < load.BusyAbove
-	for _, list := range [][]Contact{g.home, g.far} {
-		for i := range list {
-			c := &list[i]
-			if c.Down || c.greeted || g.spares(c.ID.Region) {
-				continue
-			}
-			g.ungreeted = true
-			if g.burst.sent < g.burst.limit && c.greetings <= tried && (c.ID.Region == g.self.Region || abroad) {
-				g.greetOne(c)
+// Introduce greets the contacts that do not know that this node holds them, by the odds that an answer lacks them.
+// One that is cut off from all else can then find the link. It returns those greeted, and when to call again.
+func (g *Gossip) Introduce(odds func(ident.ID) float64) (greeted []link.Peer, next time.Duration) {
+	if g.now.Mono < g.introduceAt {
+		return nil, g.introduceAt
+	}
+	if g.introduceAt, next = g.now.Mono+introduceGap, clock.Never; g.now.Mono >= g.guessesAt {
+		g.guesses, g.guessesAt = maxGuesses, g.now.Mono+g.link.Epoch()*9/10
+	}
+	untold := slices.DeleteFunc(slices.Concat(g.home, g.far), func(c Contact) bool {
+		return c.Down || c.greeted || g.spares(c.ID.Region) || odds(c.ID) == 0
+	})
+	slices.SortStableFunc(untold, func(a, b Contact) int { return cmp.Compare(odds(b.ID), odds(a.ID)) })
+	for _, c := range untold {
+		isGuess := c.greetings == 0 && odds(c.ID) < likely
+		if isGuess && g.guesses == 0 {
+			continue
+		}
+		next = g.introduceAt
+		isDue := c.greetings == 0 || g.now.Mono >= c.greetedAt+g.link.Timeout(c.Peer)
+		if held := g.contact(c.ID); isDue && held != nil && len(greeted) < introduceBurst && g.greet(held) {
+			if greeted = append(greeted, c.Peer); isGuess {
+				g.guesses--
 			}
 		}
 	}
+	return greeted, next
 }
 
-// GreetNow greets a contact out of turn, unless it has been. Its reply says whether it has heard an earlier process of this node.
-func (g *Gossip) GreetNow(p link.Peer) {
-	if list, at, found := g.find(p.ID); found && (*list)[at].greetings == 0 {
-		g.greetOne(&(*list)[at])
+// greet sends one try, and reports whether it has. Greetings can wait, so a node that is late sends none.
+func (g *Gossip) greet(c *Contact) bool {
+	switch {
+	case c.greetings >= greetTries:
+		if g.now.Mono >= c.greetedAt+greetDelay {
+			g.Silent(c.Peer)
+		}
+	case g.link.Punctual() && g.link.Send(c.Peer, link.KindGreet, []byte{greetHolds}):
+		c.greetings, c.greetedAt = c.greetings+1, g.now.Mono
+		return true
 	}
-}
-
-// greetOne sends one try. Greetings can wait, so a node that is late leaves its reserve to other messages.
-func (g *Gossip) greetOne(c *Contact) {
-	if c.greetings >= greetTries {
-		c.greetings++
-	} else if g.link.Punctual() && g.link.Send(c.Peer, link.KindGreet, []byte{greetHolds}) {
-		c.greetings++
-		g.burst.sent++
-	}
+	return false
 }
 
 // The flags of a greeting.
 const (
 	greetHolds = 1 << iota
 	greetReply
-	greetRestarted
 )
 
 // greeted takes a greeting, and replies to it. The peer may be a new process, so the reply says whether it is held in turn.
 func (g *Gossip) greeted(by link.Peer, r *wire.Reader) {
 	flags := r.Byte()
-	if flags&greetRestarted != 0 {
-		g.readPredecessor(r)
-	}
 	if flags&greetHolds != 0 {
 		g.heldBy(by)
 	}
 	reply := []byte{greetReply}
 	if c := g.contact(by.ID); c != nil {
 		reply[0] |= greetHolds
-		if previous := c.processes.previous; previous.heard {
-			reply[0] |= greetRestarted
-			reply = wire.AppendInt(reply, g.age(previous.at))
-		}
-		if flags&greetReply != 0 && by.Reachable() {
-			g.burst.answered++
-		}
 		c.greeted = true // if the reply is lost, the peer greets again
 	}
 	if flags&greetReply == 0 {
 		g.link.Send(by, link.KindGreet, reply)
+	}
+}
+
+// exchanged takes a swap or its reply, each of which stands for a greeting.
+func (g *Gossip) exchanged(with link.Peer) {
+	g.heldBy(with)
+	if c := g.contact(with.ID); c != nil {
+		c.greeted = true
 	}
 }
 

@@ -64,6 +64,9 @@ func (t *Table) Representative() (chosen link.Peer, ok bool) {
 	return chosen, ok && !t.IsJoining()
 }
 
+// HasLost reports whether any contact has been found silent since the process began.
+func (t *Table) HasLost() bool { return t.lost != 0 }
+
 // Several returns up to n live contacts at random, each at another address, from home and abroad in turn.
 func (t *Table) Several(n int) (peers []link.Peer) {
 	lists := [2][]Contact{slices.Clone(t.home), slices.Clone(t.far)}

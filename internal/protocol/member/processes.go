@@ -1,27 +1,19 @@
 package member
 
 import (
-	"math"
 	"time"
 
 	"peerstat/internal/base/ident"
-	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
 )
 
-// processes is what this node has itself heard of a contact's processes. From it, one
-// that starts on an empty disk learns that it had a predecessor.
+// processes is what this node has itself heard of a contact's processes.
 type processes struct {
-	boot             uint32
-	latest, previous sighting
+	// boot is that of the latest, and saidGoodbye is set once that has.
+	boot        uint32
+	saidGoodbye bool
 	// restartedAt is when the latest was first heard, if it followed another.
 	restartedAt time.Duration
-}
-
-// sighting is when a process that has not said goodbye was last heard, if one was.
-type sighting struct {
-	heard bool
-	at    time.Duration
 }
 
 // HeardProcess records which of a contact's processes is up now.
@@ -35,19 +27,18 @@ func (t *Table) HeardProcess(from link.Sender) {
 		if p.boot != 0 {
 			p.restartedAt = t.now.Mono
 		}
-		p.boot, p.latest, p.previous = from.Boot, sighting{heard: true}, p.latest
+		p.boot, p.saidGoodbye = from.Boot, false
 	}
-	p.latest.at = t.now.Mono
 }
 
 func (t *Table) saidGoodbye(id ident.ID) {
 	if c := t.contact(id); c != nil {
-		c.processes.latest.heard = false
+		c.processes.saidGoodbye = true
 	}
 }
 
 // SaidGoodbye reports whether the last process that this node has heard of a contact's has said goodbye.
-func (c Contact) SaidGoodbye() bool { return c.processes.boot != 0 && !c.processes.latest.heard }
+func (c Contact) SaidGoodbye() bool { return c.processes.boot != 0 && c.processes.saidGoodbye }
 
 // HasSaidGoodbye is SaidGoodbye of a node, if that is a contact.
 func (t *Table) HasSaidGoodbye(id ident.ID) bool {
@@ -62,16 +53,4 @@ func (c Contact) RestartedAfter(at time.Duration) bool { return c.processes.rest
 func (t *Table) HasHeard(id ident.ID) bool {
 	c := t.contact(id)
 	return c != nil && c.processes.boot != 0
-}
-
-func (t *Table) readPredecessor(r *wire.Reader) {
-	at := t.now.Mono - time.Duration(r.Int(math.MaxInt32))*ageUnit
-	if r.Err() == nil && (!t.predecessor.heard || at > t.predecessor.at) {
-		t.predecessor = sighting{true, at}
-	}
-}
-
-// Predecessor returns when a peer last heard this node's previous process, if any has said so.
-func (t *Table) Predecessor() (at time.Duration, ok bool) {
-	return t.predecessor.at, t.predecessor.heard
 }

@@ -29,14 +29,14 @@ const (
 // IsWide reports whether the table has contacts in only some of the regions.
 func (t *Table) IsWide() bool { return t.wide }
 
-// Keep says whether the fleet is wide, and in which regions the node must then have contacts. The table keeps both slices.
+// Keep says whether the fleet is wide, and in which regions the node must have contacts. The table keeps both slices.
 func (t *Table) Keep(wide bool, hubs, neighbours []uint32) {
 	// A fleet's first totals may have only a few of its regions.
 	wide = wide || t.wide && !t.widened
 	if t.widened = wide && (t.widened || len(neighbours) > 0); wide == t.wide && slices.Equal(hubs, t.hubs) && slices.Equal(neighbours, t.neighbours) {
 		return
 	}
-	if t.wide, t.hubs, t.neighbours = wide, hubs, neighbours; wide {
+	if t.wide, t.hubs, t.neighbours, t.rekept = wide, hubs, neighbours, true; wide {
 		t.widen()
 	}
 }
@@ -136,13 +136,12 @@ type lookup struct {
 	made    int
 }
 
-// wanted returns some of the regions in which a wide table lacks contacts, starting at a different one for each lookup.
+// wanted returns some of the regions in which the table lacks contacts, starting at a different one for each lookup.
 func (g *Gossip) wanted() []uint32 {
-	if !g.wide {
-		return nil
-	}
-	regions := slices.DeleteFunc(slices.Concat(g.neighbours, g.hubs), func(region uint32) bool { return region == g.self.Region || g.hasLive(region) })
-	if nodes, _ := g.Size(g.self.Region); g.lookup.made < homeLookups || Live(g.home)+1 < min(nodes, Neighbours/2) {
+	regions := slices.DeleteFunc(slices.Concat(g.neighbours, g.hubs), func(region uint32) bool {
+		return region == g.self.Region || g.hasLive(region) || !g.wide && g.In(ident.ID{Region: region}.Prefix(ident.RegionDepth)) != nil
+	})
+	if nodes, _ := g.Size(g.self.Region); g.wide && (g.lookup.made < homeLookups || Live(g.home)+1 < min(nodes, Neighbours/2)) {
 		regions = append(regions, g.self.Region)
 	}
 	first := g.lookup.made % max(len(regions), 1)
@@ -151,7 +150,7 @@ func (g *Gossip) wanted() []uint32 {
 
 func (g *Gossip) stepLookups() time.Duration {
 	l := &g.lookup
-	if !g.wide {
+	if !g.wide && (g.hungry() || len(g.hubs) == 0) {
 		return clock.Never
 	}
 	if g.rekept {
@@ -162,10 +161,17 @@ func (g *Gossip) stepLookups() time.Duration {
 	}
 	l.gap = min(2*l.gap, slowestLookup)
 	l.at = g.now.Mono + l.gap + 4*g.link.Queueing()
-	if wanted := g.wanted(); len(wanted) > 0 && !g.link.Strained() {
+	wanted := g.wanted()
+	if len(wanted) == 0 && !g.wide {
+		l.at = clock.Never
+	}
+	if len(wanted) > 0 && !g.link.Strained() {
 		// The nearest peers may be on this node's island.
 		from, ok := g.PickFar()
-		if near := g.Toward(ident.ID{Region: wanted[0], Node: g.self.Node}, 1); wanted[0] != g.self.Region && len(near) > 0 {
+		if !ok && !g.wide {
+			from, ok = g.Any()
+		}
+		if near := g.Toward(ident.ID{Region: wanted[0], Node: g.self.Node}, 1); g.wide && wanted[0] != g.self.Region && len(near) > 0 {
 			from, ok = near[0].Peer, true
 		}
 		if l.region, l.asked = wanted[0], from.ID; ok {
@@ -187,7 +193,7 @@ func (g *Gossip) follow(from ident.ID, contacts []Contact) {
 	switch {
 	case g.hasLive(l.region):
 		l.at, l.gap = g.now.Mono+quickSwap, l.gap/2
-	case next.ID.Region != l.region && next.ID.Region^l.region < from.Region^l.region:
+	case g.wide && next.ID.Region != l.region && next.ID.Region^l.region < from.Region^l.region:
 		l.asked = next.ID
 		g.ask(next.Peer, []uint32{l.region})
 	}

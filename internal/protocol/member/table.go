@@ -34,7 +34,7 @@ const (
 	strandedAfter = 500 * time.Millisecond
 	// A full group gives up its stalest contact for one that is fresher by staleAfter.
 	staleAfter = 30 * time.Second
-	// A new contact must be greeted, so a table gives up a greeted one only every turnoverGap, and
+	// A contact may be the only link to a peer, so a table that has filled gives one up only every turnoverGap, and
 	// once for each contact found to be down, which suggests more. At most maxTurnover are saved up.
 	turnoverGap = time.Minute
 	maxTurnover = 16
@@ -46,9 +46,10 @@ type Contact struct {
 	// Seen is the monotonic time of the latest news: that it was up or, if Down, that it was not.
 	Seen time.Duration
 	Down bool
-	// greeted is set once the peer knows that this process holds it, and greetings counts the tries to tell it.
+	// greeted is set once the peer knows that this process holds it, and greetings counts the tries to tell it, the last at greetedAt.
 	greeted   bool
 	greetings uint8
+	greetedAt time.Duration
 	processes processes
 }
 
@@ -76,23 +77,21 @@ type Table struct {
 	gained int
 	// turnedOver is the time up to which the allowance for replacing contacts is spent.
 	turnedOver time.Duration
-	// ungreeted is set when a live contact may not have been greeted.
-	ungreeted bool
-	// predecessor is when a peer last heard the node's previous process.
-	predecessor sighting
+	// ungreeted is set when a neighbour may not have been greeted, and filling while the table still chooses freely among peers.
+	ungreeted, filling bool
 	// unreachable is set while this node is a guest, and hasGuests once any node of the fleet is known to have been one.
 	unreachable, hasGuests bool
 	guests                 guests
 	// wide is set once the contacts, a peer or the roster show too many regions, and widened once the roster has.
 	wide, widened bool
-	// hubs and neighbours are the regions that a wide table keeps. Rekept is set until a lookup has followed their change.
+	// hubs and neighbours are the regions that the table must have. Unless it is wide, all are hubs. Rekept is set until a lookup has followed their change.
 	hubs, neighbours []uint32
 	rekept           bool
 }
 
 // NewTable returns an empty table.
 func NewTable(self ident.ID, now *clock.Time, rand *rand.Rand) *Table {
-	return &Table{self: self, now: now, rand: rand, turnedOver: now.Mono, joinedBy: now.Mono, Size: func(uint32) (int, int) { return 0, 0 }}
+	return &Table{self: self, now: now, rand: rand, turnedOver: now.Mono, joinedBy: now.Mono, filling: true, Size: func(uint32) (int, int) { return 0, 0 }}
 }
 
 // Home returns the contacts in the node's region, nearest first.
@@ -106,6 +105,9 @@ func (t *Table) Gained() int { return t.gained }
 
 // Len returns the number of contacts, live or not.
 func (t *Table) Len() int { return len(t.home) + len(t.far) }
+
+// LiveCount returns the number of contacts that are not down.
+func (t *Table) LiveCount() int { return Live(t.home) + Live(t.far) }
 
 // In returns the contacts in a cluster, live or not. For the whole fleet use Home and Far.
 func (t *Table) In(p ident.Prefix) []Contact {
@@ -215,7 +217,7 @@ func (t *Table) Learn(c Contact) {
 	c.processes, c.greeted = known.processes, known.greeted && c.Addr == known.Addr
 	if c.Down == known.Down {
 		if c.Seen < t.now.Mono {
-			c.greetings = known.greetings // only hearing the peer itself starts the tries afresh
+			c.greetings, c.greetedAt = known.greetings, known.greetedAt // only hearing the peer itself starts the tries afresh
 		}
 		*known, t.ungreeted = c, t.ungreeted || !c.greeted && !c.Down
 		return

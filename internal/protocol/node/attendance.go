@@ -92,5 +92,11 @@ func (n *Node) isWithMost() bool {
 	return false
 }
 
-// isApart is settle.Host's IsApart. A process has the epoch that it sits out to get an answer.
-func (n *Node) isApart() bool { return n.calendar.open >= n.calendar.first && !n.isWithMost() }
+// isApart is settle.Host's IsApart. A process that has just started or woken has had no chance of an answer, and is taken to be on the side that it was on.
+func (n *Node) isApart() bool {
+	open, isWithMost := n.calendar.open, n.isWithMost()
+	if isWithMost || open >= n.calendar.first && !n.attendance.of(open-1).paused && !n.attendance.of(open-2).paused {
+		n.standing.wasApart = !isWithMost
+	}
+	return n.standing.wasApart
+}

@@ -15,8 +15,8 @@ const meetingLasts = 2 * time.Second
 // its clock and its floors. Nobody else could confirm them, so it would never answer. It returns when it next has work.
 func (n *Node) stepFounder() time.Duration {
 	alone := n.contacts.Alone()
-	n.founder = alone || n.founder && !n.trusted()
-	if !n.founder || alone || n.contacts.HasSeeds() || n.time.Doubted() {
+	n.founder = alone || (n.founder || n.contacts.IsLast) && !n.trusted()
+	if !n.founder || alone || n.contacts.HasSeeds() && !n.contacts.IsLast || n.time.Doubted() {
 		return clock.Never
 	}
 	if at := n.link.HeardAt() + min(meetingLasts, n.cfg.Epoch/2); n.now.Mono < at {

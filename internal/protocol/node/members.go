@@ -17,7 +17,7 @@ import (
 
 func (n *Node) newRoster(contacts *member.Table) *roster.Roster {
 	return roster.New(roster.Host{
-		Region: n.cfg.Region, Label: roster.Label{Name: n.cfg.Name, Release: n.cfg.Release[:min(len(n.cfg.Release), roster.MaxRelease)]},
+		Region: n.cfg.Region, Label: roster.Label{Name: n.cfg.Name, Release: n.cfg.Release[:min(len(n.cfg.Release), roster.MaxRelease)], Ephemeral: n.cfg.Ephemeral},
 		Epochs: n.epochs, Now: &n.now, Link: n.link, Contacts: contacts, Seed: n.cfg.Seed,
 		ForgetAfter: n.forgetAfter(), LeftOut: n.ownAbsence,
 	})
@@ -33,7 +33,7 @@ func (n *Node) stepRoster() time.Duration {
 	leaves, _ := n.exit.After(c.last)
 	return n.members.Step(roster.Self{
 		Joined: n.trusted(), First: c.first, Last: c.last, ForGood: leaves, Ends: n.exit.Stopping() || c.open > c.last,
-		Clones: n.clones.Count(), Outlived: n.clones.Outlived() || n.book.Outlived(), Withholds: n.signing.withholds,
+		Uncovered: n.book.Uncovered(), Clones: n.clones.Count(), Outlived: n.clones.Outlived() || n.book.Outlived(),
 	})
 }
 
@@ -112,6 +112,7 @@ func (n *Node) Forget(now clock.Time, region string, keep int) error {
 	case running > keep && running > 0:
 		return fmt.Errorf("region %q still has %d running nodes: pass --keep %d to forget only the others, "+
 			"or run 'peerstat leave' on each", region, running, running)
+	case expected <= 0 && keep == 0 && n.members.Remembers(region): // Its nodes have stopped, and windows may wait for them.
 	case expected <= 0 && t.IsAbridged():
 		return fmt.Errorf("the latest answer lists no region named %q as missing or short: name the nodes to forget, or forget those that it lists first", region)
 	case expected <= 0:
@@ -156,6 +157,9 @@ func (n *Node) ForgetNodes(now clock.Time, region string, names []string, done f
 			if err == nil {
 				n.forgetEmptied(t, nodes)
 				n.writeOff(debtors, t.Epoch)
+				for _, d := range debtors {
+					n.members.ForgetStop(d.id, t.Epoch)
+				}
 			}
 			done(err)
 		})

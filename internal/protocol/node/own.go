@@ -20,11 +20,17 @@ import (
 func (n *Node) startBook() {
 	n.book, n.settlement.untaken = cmp.Or(n.cfg.Book, own.New()), map[settle.Key]uint64{}
 	n.book.Start(own.Host{
-		ID: n.self.ID, Name: n.cfg.Name, Boot: n.boot, Seat: n.cfg.Seat, ForgetAfter: n.forgetAfter(), Epochs: n.epochs, Now: &n.now, Offload: n.offload,
+		ID: n.self.ID, Name: n.cfg.Name, Region: n.cfg.Region, Boot: n.boot, Seat: n.cfg.Seat, Ephemeral: n.cfg.Ephemeral,
+		ForgetAfter: n.members.SilentFor(), Epochs: n.epochs, Now: &n.now, Offload: n.offload,
 		Turns: &n.settlement.turns, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping, LacksNodes: n.lacksNodes,
 		HasRoom: func() bool { return n.settlement.HasRoom() }, IsOnDisk: func(key settle.Key) bool { return n.settlement.IsOnDisk(key) },
+		Read: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) }, IsTooOld: func(key settle.Key) bool { return n.settlement.IsTooOld(key) },
 		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last },
 	})
+	n.standing.wasApart = n.book.WasApart()
+	if id, ok := n.book.Former(); ok {
+		n.standing.former = id
+	}
 }
 
 func (n *Node) lacksNodes() bool {

@@ -21,13 +21,23 @@ func (n *Node) newPast() *past.Reader {
 	})
 }
 
-// reachesKeepers reports whether the latest answer lacks too few nodes for all of a history shelf's keepers to be among them.
-// Those are in as many regions as can be. A large fleet always lacks a few nodes of each, so there only whole regions count.
+// standInsLast is how long after a heal stand-ins may still reply in the keepers' place.
+const standInsLast = time.Minute
+
+// reachesKeepers is past.Host's ReachesKeepers.
 func (n *Node) reachesKeepers() bool {
-	t := n.latest().Total
-	if t == nil {
-		return false
+	latest := n.latest()
+	for epoch := n.epochs.At(n.now.Wall-standInsLast) - 1; epoch < latest.Epoch; epoch++ {
+		if t := n.answer(epoch).Total; t != nil && !countsAKeeper(t) {
+			return false
+		}
 	}
+	return latest.Total != nil && countsAKeeper(latest.Total)
+}
+
+// countsAKeeper reports whether a total lacks too few nodes for all of a history shelf's keepers to be among them.
+// Those are in as many regions as can be. A large fleet always lacks a few nodes of each, so there only whole regions count.
+func countsAKeeper(t *total.Total) bool {
 	regions, missing, short := t.Others.Regions, t.Others.Missing, t.Others.Short
 	for _, r := range t.Listed() {
 		switch regions++; {
@@ -78,12 +88,20 @@ func (n *Node) readPast(r *read, last Answer) {
 }
 
 func (n *Node) readWindow(r *read, span recall.Span, then func(past.Figures)) {
+	var lapses *past.Lapses
+	if !r.ask.Live {
+		lapses = n.past.ReadLapses(span)
+	}
 	n.past.ReadWindow(past.WindowAsk{Span: span, Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion, Live: r.ask.Live, Exact: r.ask.End > 0}, func(f past.Figures, err error) {
 		if err != nil {
 			r.done(Result{}, err)
 			return
 		}
-		then(f)
+		if one := []past.Figures{f}; r.ask.Live {
+			then(f)
+		} else {
+			n.findAwaited(one, lapses, func() { then(one[0]) })
+		}
 	})
 }
 
@@ -97,7 +115,7 @@ func (n *Node) readMinutes(r *read) {
 	case r.ask.Step > 0:
 		ask := past.WindowAsk{Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion}
 		n.past.ReadSteps(ask, end-int64(r.ask.Window/time.Minute), end, int64(r.ask.Step/time.Minute), func(steps []past.Figures, err error) {
-			n.past.AllowForTheAway(steps, func() {
+			n.findAwaited(steps, nil, func() {
 				var all Result
 				for _, f := range steps {
 					all.Steps = append(all.Steps, windowResult(r.ask, n.answerOver(f, began), f))
@@ -108,14 +126,7 @@ func (n *Node) readMinutes(r *read) {
 	case span.Last < span.First:
 		r.done(Result{Answer: Answer{Epoch: span.Last, Final: true, Reason: "no epoch opens in those minutes"}}, nil)
 	default:
-		n.readWindow(r, span, func(f past.Figures) {
-			one := []past.Figures{f}
-			if finish := func() { r.done(windowResult(r.ask, n.answerOver(f, began), one[0]), nil) }; r.ask.Live {
-				finish()
-			} else {
-				n.past.AllowForTheAway(one, finish)
-			}
-		})
+		n.readWindow(r, span, func(f past.Figures) { r.done(windowResult(r.ask, n.answerOver(f, began), f), nil) })
 	}
 }
 

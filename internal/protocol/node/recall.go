@@ -40,7 +40,7 @@ func (n *Node) newRecall() *recall.Service {
 func (n *Node) newHistory() *recall.History {
 	return recall.NewHistory(recall.HistoryHost{
 		Epochs: n.epochs, Now: &n.now, Roster: &n.members.Floors, Rows: n.settlement.Service,
-		Joined: n.trusted, Alone: n.contacts.Alone, Best: n.bestEntry, After: func(d time.Duration, do func()) { n.recall.After(d, do) },
+		Joined: n.trusted, Alone: n.contacts.Alone, Contacts: n.contacts.LiveCount, Best: n.bestEntry, After: func(d time.Duration, do func()) { n.recall.After(d, do) },
 	})
 }
 

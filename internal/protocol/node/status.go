@@ -8,7 +8,6 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/link"
-	"peerstat/internal/protocol/member"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/timekeeper"
 )
@@ -26,10 +25,10 @@ const (
 	ProblemNoPeers     = "no_peers"
 	ProblemRegion      = "region"
 	ProblemPaused      = "paused"
-	ProblemSignedOff   = "not_rejoined"
+	ProblemNotAwaited  = "not_awaited"
 )
 
-// silentRounds of hellos, about three seconds' worth, make a node say that nobody answers.
+// silentRounds of hellos make a node say that nobody answers. They take 3 s, or 7 s for a node that has never had a peer.
 const silentRounds = 9
 
 // Status is what an operator needs to explain a missing answer.
@@ -42,10 +41,8 @@ type Status struct {
 	// Joined is set while peers have confirmed the node's clock, or it is a network by itself.
 	Joined bool
 	// Ready is set once the node has been counted in an answer.
-	Ready bool
-	// SignedOff is set while it refuses writes because the fleet takes it for stopped.
-	SignedOff bool
-	Stopping  bool
+	Ready    bool
+	Stopping bool
 	// Contacts are believed to be up, and ContactsDown not.
 	Contacts, ContactsDown int
 	// ClockOffset is how far the node's clock is ahead of its peers'.
@@ -61,21 +58,18 @@ type Status struct {
 // Status returns the node's health.
 func (n *Node) Status(now clock.Time) Status {
 	n.catchUp(now)
-	live := member.Live(n.contacts.Home()) + member.Live(n.contacts.Far())
+	live := n.contacts.LiveCount()
 	s := Status{
-		Epoch: n.calendar.open, Counted: n.uncounted() == "" && !n.isSignedOff(),
-		Joined: n.trusted(), Ready: n.answers.ready, SignedOff: n.isSignedOff(), Stopping: !n.exit.Running(),
+		Epoch: n.calendar.open, Counted: n.uncounted() == "",
+		Joined: n.trusted(), Ready: n.answers.ready, Stopping: !n.exit.Running(),
 		Contacts: live, ContactsDown: n.contacts.Len() - live,
 		ClockOffset: n.time.Offset(), Loss: n.link.Loss(), Drops: maps.Clone(n.link.Drops()),
 	}
 	if t := n.latest().Total; t != nil {
 		s.LeftOut = n.ownAbsence(t.Epoch, t.Counted).Reason()
 	}
-	if s.Rows = n.Rows(); s.Rows.Failed > 0 {
-		drops := map[string]uint64{"row_failed": s.Rows.Failed}
-		maps.Copy(drops, s.Drops)
-		s.Drops = drops
-	}
+	s.Rows = n.Rows()
+	s.Drops = withRowDrops(s.Drops, s.Rows)
 	s.Problems = slices.Clone(n.problems)
 	return s
 }
@@ -127,8 +121,8 @@ func (n *Node) stepProblems() {
 			return n.contacts.Rounds() == 0 && !n.apart()
 		case ProblemClash:
 			return n.clones.Count() == 0
-		case ProblemSignedOff:
-			return !n.isSignedOff()
+		case ProblemNotAwaited:
+			return n.isAwaited()
 		case ProblemReused:
 			return !n.book.HasDisplaced()
 		}
@@ -140,9 +134,9 @@ func (n *Node) stepProblems() {
 	case n.problem(ProblemReused) < 0 && n.book.HasDisplaced():
 		n.report(ProblemReused, fmt.Sprintf("another process named %q was not seen to end, and may be cut off, so windows wait for it: "+
 			"if it is gone for good, run 'peerstat forget %[1]s'", n.cfg.Name))
-	case n.isSignedOff() && n.answers.ready:
-		n.report(ProblemSignedOff, signedOffMessage)
-	case lonely && !slices.ContainsFunc(n.problems, func(p Problem) bool { return p.Code != ProblemPaused && p.Code != ProblemReused }) && !n.time.Doubted():
+	case lonely && !slices.ContainsFunc(n.problems, func(p Problem) bool {
+		return !slices.Contains([]string{ProblemPaused, ProblemReused, ProblemHistoryFull, ProblemNotAwaited}, p.Code)
+	}) && !n.time.Doubted():
 		n.report(ProblemNoPeers, "no peer answers: check that --join names running nodes, "+
 			"that they have the same key, --network and release, and that UDP is allowed both ways")
 	}

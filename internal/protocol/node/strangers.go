@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -21,6 +22,9 @@ const (
 	// slowestSave is how long after the time in a state its file may be made. That time is of the last step, and a resting node takes one every 8 s.
 	slowestSave = 15 * time.Second
 )
+
+// DoubtNewcomers begins the Doubt of an answer that lacks many nodes which the fleet has heard, and does not expect yet.
+const DoubtNewcomers = "the fleet has heard from new nodes that are not counted yet"
 
 // stranger is an agent that has the network's key and another release's datagram format.
 // Nothing says how many nodes it stands for, so no answer beside it is whole.
@@ -80,6 +84,13 @@ func (n *Node) recallsMore(expected int) bool {
 	return n.members.Recalled.Nodes > 0 && !total.Majority(expected, n.members.Recalled.Nodes) && !n.members.HasFallen()
 }
 
+// lacksNewcomers reports whether the fleet has heard from over a tenth more nodes than a total counts, some of which it may not expect.
+// A total of a fleet's first epoch counts no node, and goes by those that sit out.
+func (n *Node) lacksNewcomers(t *total.Total) bool {
+	strays := n.members.Strays(t)
+	return strays > 0 && 10*(t.Counted+t.Idle+strays) > 11*cmp.Or(t.Counted, t.Idle)
+}
+
 // doubt says what sign there is of nodes that a total does not expect, or returns "".
 func (n *Node) doubt(t *total.Total) string {
 	switch caller := n.standing.caller; {
@@ -87,6 +98,9 @@ func (n *Node) doubt(t *total.Total) string {
 		return "agents of another release are heard, and cannot be counted: finish the upgrade or the rollback"
 	case caller != stranger{} && n.now.Mono < caller.heard+strangerLasts && n.contacts.Alone():
 		return fmt.Sprintf("this node has no peer, but the agent at %v calls it: give it --join", caller.addr)
+	case n.lacksNewcomers(t) && total.NearlyAll(t.Counted, t.Expected): // On the small side of a cut, any two that it once heard are a tenth.
+		return fmt.Sprintf(DoubtNewcomers+", up to %d: "+
+			"if that lasts, look at 'peerstat status' on them, and at their hosts' load", n.members.Strays(t))
 	case n.members.Copied():
 		return "these nodes know the fleet only from saved state that was put back from a copy, and it may have grown since: " +
 			"if there are no others, run 'peerstat forget --seeds'"

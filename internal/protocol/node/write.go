@@ -26,8 +26,6 @@ type Write struct {
 	Ahead time.Duration
 	// NoReceipt is for input whose sender cannot be told to send it again. What the open epoch will not count then settles, if it can be dated.
 	NoReceipt bool
-	// Scraped input cannot come again either. But another process of the node's name may have the same, so it settles only if it is counted.
-	Scraped bool
 	// FirstTry is the feeder's word that it has never sent these readings before.
 	FirstTry bool
 }
@@ -47,6 +45,8 @@ type Outcome struct {
 	Ticket wal.Ticket
 	// Duplicate is set if it had been taken before.
 	Duplicate bool
+	// Awaited is set if a counted write is one that windows are known to wait for.
+	Awaited bool
 }
 
 // ErrStopping refuses readings after Stop.
@@ -74,7 +74,7 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 	checking := w.Feeder.ID != "" && n.ChecksLog(now)
 	seen, err := n.book.Seen(w.Feeder)
 	if err != nil || seen.Taken {
-		return Outcome{Receipt{Epoch: seen.Epoch, Counted: seen.Taken}, seen.Ticket, seen.Taken}, err
+		return Outcome{Receipt{Epoch: seen.Epoch, Counted: seen.Taken}, seen.Ticket, seen.Taken, seen.Taken && n.isAwaited()}, err
 	}
 	if checking {
 		if f := n.openFlight(); w.At == 0 && n.calendar.counts(f.epoch) {
@@ -92,7 +92,11 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 		take = n.takeLate
 	}
 	doubted := seen.Doubted || !w.FirstTry && n.book.MayRepeat(w.Feeder, n.statedEpoch(w))
+	w.Unawaited = !n.isAwaited()
 	result, err := take(now, w)
+	if result.Awaited = result.Counted && !w.Unawaited; result.Counted && w.Unawaited && !w.IsBlank() {
+		n.reportNotAwaited()
+	}
 	if result.Counted && doubted {
 		flags := &summary.Batch{Missing: summary.Keys(w.Batches), BestEffort: true}
 		_, _ = n.Write(now, &Write{Write: own.Write{Batches: []*summary.Batch{flags}}, At: w.At}) // It goes where the write went.
@@ -160,9 +164,6 @@ func (n *Node) takeLive(now clock.Time, w *Write) (Outcome, error) {
 	if reason == "" && n.time.MayMisdate(now) {
 		reason = "this node's clock has moved away from a peer's, by whose time another epoch is open: check NTP"
 	}
-	if reason == "" && n.isSignedOff() && !w.NoReceipt && !w.Scraped { // To refuse what cannot come again would lose it.
-		reason = signedOffMessage
-	}
 	if reason != "" {
 		f.spoiled = f.spoiled || n.calendar.counts(open) // The node may yet join and be counted, but without these.
 		return Outcome{Receipt: Receipt{Epoch: open, Reason: reason}}, n.passOver(now, w)
@@ -196,9 +197,6 @@ func (n *Node) passOver(now clock.Time, w *Write) error {
 func (n *Node) takeLate(now clock.Time, w *Write) (Outcome, error) {
 	if !n.trusted() {
 		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: n.obstacle()}}, nil
-	}
-	if n.isSignedOff() && !w.Scraped {
-		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: signedOffMessage}}, nil
 	}
 	const skew = time.Second
 	if age := now.Wall - w.At; age < -skew-w.Ahead || age > MaxLateness {

@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/own"
+	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
@@ -33,8 +34,8 @@ type debtor struct {
 	abandoned int64
 	// isListed is set if the roster has it, so that its neighbours see to all but the claims on its name.
 	isListed bool
-	// seen is the last epoch in which the roster has seen it.
-	seen int64
+	// seen is the last epoch in which the roster has seen it, and ran one that its rows show it to have reached.
+	seen, ran int64
 }
 
 // isNewWriteOff reports whether a row is the one that has just been made for a listed name. It pays none of the earlier debts.
@@ -67,7 +68,7 @@ func (n *Node) lookUp(nodes []debtor, done func([]debtor)) {
 	left, now := len(nodes)+1, n.now.Wall
 	end := func() {
 		if left--; left == 0 {
-			done(slices.DeleteFunc(nodes, func(d debtor) bool { return d.since == 0 && (!d.isListed || d.abandoned == 0) }))
+			done(slices.DeleteFunc(nodes, func(d debtor) bool { return d.since == 0 && d.abandoned == 0 }))
 		}
 	}
 	for i, d := range nodes {
@@ -79,7 +80,7 @@ func (n *Node) lookUp(nodes []debtor, done func([]debtor)) {
 				if b, err := body.Decode(row.Body); err == nil && row.ID.Range().Has(d.id) && !d.isNewWriteOff(b) { // The roster's ids lack their last bit.
 					if nodes[i].id, bodies = row.ID, append(bodies, b); b.CountsNodes() {
 						_, end := b.Span()
-						last = max(last, end)
+						last, nodes[i].ran = max(last, end), max(nodes[i].ran, b.RanUntil(n.epochs))
 					}
 				}
 			}
@@ -99,9 +100,8 @@ func (n *Node) writeOff(debtors []debtor, last int64) {
 		first := cmp.Or(d.abandoned, last)
 		if d.since != 0 {
 			first = min(first, n.epochs.At(n.epochs.Open(d.since)-time.Hour))
-			n.book.Forgo(d.id, min(d.since+1, last))
 		}
-		n.book.WriteOff(d.id, first, last)
+		n.book.WriteOff(d.id, first, min(cmp.Or(d.abandoned, last), cmp.Or(d.ran, d.since, last)), last)
 	}
 }
 
@@ -114,41 +114,51 @@ func (n *Node) forgetNode(m roster.Member, epoch int64) {
 // writeOffAbsent writes off the silent nodes of a region that is about to be forgotten but for its running ones.
 func (n *Node) writeOffAbsent(t *total.Total, region string) {
 	if row := total.RowIn(t.Regions(), region); row.Present() == 0 { // The order takes their names before they can be listed.
-		n.writeOffRegion(row, t.Epoch)
+		n.writeOffRegion(region, max(row.Expected+total.CountIn(t.Census(), region).Departed, 1), t.Epoch)
 		return
 	}
 	n.settlement.writingOff++
-	n.list(t, roster.Query{Region: region, State: roster.Silent, Limit: maxWrittenOff}, func(silent roster.List) {
+	n.list(t, roster.Query{Region: region, Absent: true, Limit: roster.MaxPage}, func(absent roster.List) {
 		n.settlement.writingOff--
-		for _, m := range silent.Nodes {
-			n.writeOffMember(m, t.Epoch)
+		// A successor may answer for a name before the list is made.
+		silent := slices.DeleteFunc(slices.Clone(absent.Nodes), func(m roster.Member) bool { return !m.IsAwaited() || m.Reason == roster.SatOut.Reason() })
+		for _, m := range silent[:min(len(silent), maxWrittenOff)] {
+			n.writeOffMember(m.BeforeOrder(), t.Epoch)
 		}
 	})
 }
 
 // writeOffRegion has windows stop waiting for a region up to an epoch. One that is wholly absent never ages out, and no node
 // that is left need have seen it go, so only the history knows how far back it is owed.
-func (n *Node) writeOffRegion(region total.Region, last int64) {
+func (n *Node) writeOffRegion(region string, nodes int, last int64) {
 	// The keepers of the latest minutes may have gone with the region, so those are written off unread.
 	recent := n.now.Wall - min(n.forgetAfter(), time.Hour)
 	minutes := (n.now.Wall - settle.MinutesFor).Truncate(time.Hour)
-	n.book.WriteOffRegion(ident.RegionOf(region.Name), region.Expected, n.epochs.At(recent), last)
-	n.writeOffOwed(region, minutes, recent+time.Minute, settle.Minute, last)
-	n.writeOffOwed(region, (n.now.Wall - settle.LateFor).Truncate(24*time.Hour), minutes, settle.Hour, last)
+	w := own.RegionWriteOff{Region: ident.RegionOf(region), Nodes: nodes, Last: last}
+	for _, e := range n.archive.Between(recall.Span{First: n.epochs.At(n.now.Wall - time.Hour), Last: last}) {
+		if total.RowIn(e.Regions(), region).Present() > 0 {
+			w.Silent = e.Epoch + 1
+		}
+	}
+	recent = recent.Truncate(time.Minute)
+	first, _ := n.epochs.OfMinutes(int64(recent/time.Minute), 1)
+	n.book.WriteOffRegion(w, first, last)
+	n.writeOffOwed(w, minutes, recent, settle.Minute)
+	n.writeOffOwed(w, (n.now.Wall - settle.LateFor).Truncate(24*time.Hour), minutes, settle.Hour)
 }
 
 // writeOffOwed writes a region off in each step between two times that is owed, or in all if the history cannot be read.
-func (n *Node) writeOffOwed(region total.Region, from, to time.Duration, step settle.Span, last int64) {
+func (n *Node) writeOffOwed(w own.RegionWriteOff, from, to time.Duration, step settle.Span) {
 	q := settle.Query{Shelf: settle.HistoryShelf(0), From: int64(from / time.Second), To: int64(to / time.Second), Step: step.Seconds(), Metrics: []string{"-"}}
 	n.settlement.writingOff++
 	n.settlement.Read(q, func(rows []settle.Row, err error) {
 		if n.settlement.writingOff--; err != nil {
-			n.book.WriteOffRegion(ident.RegionOf(region.Name), region.Expected, n.epochs.At(from), min(n.epochs.At(to), last))
+			n.book.WriteOffRegion(w, n.epochs.At(from), n.epochs.At(to))
 			return
 		}
 		for _, row := range rows {
 			if first, end := n.epochs.OfMinutes(row.Start/60, q.Step/60); !body.IsPaid(row, first, end) {
-				n.book.WriteOffRegion(ident.RegionOf(region.Name), region.Expected, first, min(end, last))
+				n.book.WriteOffRegion(w, first, end)
 			}
 		}
 	})
@@ -156,9 +166,8 @@ func (n *Node) writeOffOwed(region total.Region, from, to time.Duration, step se
 
 // writeOffMember ends a forgotten node's debts. Its neighbours would not cover its silence if a successor were up by their next close.
 func (n *Node) writeOffMember(m roster.Member, epoch int64) {
-	if m.State == roster.Silent {
-		n.book.WriteOff(m.ID, n.lastSeen(m), epoch)
-		n.book.Forgo(m.ID, n.lastSeen(m))
+	if m.IsAwaited() {
+		n.book.WriteOff(m.ID, n.lastSeen(m), m.Born(n.epochs), epoch)
 	}
 	n.settlement.writingOff++
 	n.lookUp([]debtor{{id: m.ID, isListed: true, seen: n.lastSeen(m)}}, func(found []debtor) {
@@ -189,7 +198,7 @@ func (n *Node) forgetEmptied(t *total.Total, forgotten []roster.Member) {
 		seen[m.Region] = max(seen[m.Region], n.lastSeen(m))
 		if c := total.CountIn(census, m.Region); c.Expected == named[m.Region] && c.Stopped+c.Departed == 0 {
 			// Nobody has spoken for the ids between theirs since the last went. Earlier debts may be those of other names.
-			n.book.WriteOffRegion(m.ID.Region, 0, seen[m.Region], t.Epoch)
+			n.book.WriteOffRegion(own.RegionWriteOff{Region: m.ID.Region, Last: t.Epoch}, seen[m.Region], t.Epoch)
 			n.members.Forget(t, m.Region, 0)
 		}
 	}

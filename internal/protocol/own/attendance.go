@@ -22,6 +22,8 @@ type Names interface {
 	RanBefore(epoch int64) bool
 	Earlier(started time.Duration) roster.Earlier
 	Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool)
+	VacantAround(id ident.ID, epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool)
+	Fates() []roster.Fate
 }
 
 const (
@@ -56,9 +58,11 @@ type attendance struct {
 	// redo has next and uncovered as they were before the rows that may not be on any disk until redoUntil.
 	redo      struct{ next, uncovered int64 }
 	redoUntil time.Duration
-	hold      hold
-	absences  []absence
-	saved     []byte
+	// wasApart is set if the log ends with epochs for which the roster was out of date.
+	wasApart bool
+	hold     hold
+	absences []absence
+	saved    []byte
 }
 
 func (a *attendance) begin(epoch int64) {
@@ -92,6 +96,8 @@ func (b *Book) attend(epoch int64) (ids ident.Ranges, again bool) {
 		b.coverAgain(epoch)
 	}
 	if ids != nil && b.host.Names.Knows(epoch) {
+		b.recordFates()
+		b.giveUpNamesakes(epoch)
 		ids = ids.Union(b.coverVacant(epoch))
 	} else {
 		a.uncovered = earliest(a.uncovered, epoch)
@@ -184,20 +190,13 @@ func (b *Book) hasJoinedOthers() bool {
 // lateEpochs is for how many epochs a window can be owed.
 func lateEpochs(epochs clock.Epochs) int64 { return int64(settle.OpenFor / epochs.Length) }
 
-// WriteOff covers the id of another node in the epochs from first to last, on an operator's word that it will deliver nothing more.
-func (b *Book) WriteOff(id ident.ID, first, last int64) {
-	b.amend(id, first, last, func(first, last int64) *body.Body {
-		return body.Signed(body.Cover(first, last, func(int64) ident.Ranges { return id.Range() }), body.Tenure{Last: last, Ended: true})
-	})
-}
-
 // Unlogged says that the node has run without making rows since about an epoch, so that it has none to deliver. Call it before Begin.
 // Its neighbours may go by an earlier epoch, so its ids are covered for longer than it says that it sat out.
 func (b *Book) Unlogged(since int64) {
 	if a, minute := &b.attendance, int64(time.Minute/b.host.Epochs.Length)+1; a.next == 0 {
 		a.first, a.next, a.uncovered, a.sure = since-minute, since-minute, since-3*minute, true
 		b.check.followsUnlogged = true
-		b.WriteOff(b.host.ID, a.uncovered, a.next)
+		b.noteEnded(a.uncovered, a.next)
 	}
 }
 
@@ -269,7 +268,7 @@ func (b *Book) recallAttendance(cfg Config) {
 	isSaved := isOwn && r.Err() == nil && length == int64(cfg.Epochs.Length)
 	if isSaved {
 		a.vacant, a.waiting, a.hold.first = vacant, waiting, r.Varint() // e10c37fd saved no hold, which reads as zero.
-		a.absences = readAbsences(r)
+		a.absences, a.wasApart = readAbsences(r), uncovered != 0 && redo == 0
 	}
 	keys = slices.DeleteFunc(keys, func(k settle.Key) bool {
 		_, last := cfg.Epochs.OfMinutes(k.Start/60, 1)
@@ -309,6 +308,12 @@ func (b *Book) recallAttendance(cfg Config) {
 	}
 	a.next, a.sure = next, next != 0
 }
+
+// Uncovered returns the first epoch whose vacant ids the node has yet to cover, or zero.
+func (b *Book) Uncovered() int64 { return b.attendance.uncovered }
+
+// WasApart reports whether the node's last process ended without a majority, or just after it had found one again.
+func (b *Book) WasApart() bool { return b.attendance.wasApart }
 
 // earliest returns the lower of two epochs, of which zero stands for none.
 func earliest(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }

@@ -95,8 +95,8 @@ type check struct {
 	behind, outrun, hasStaleMemos bool
 	// covered has the last number that the recovered log had of each stream.
 	covered map[string]uint64
-	// arrived has the weights of the rows that keepers have shown, by boot.
-	arrived map[uint32]uint64
+	// arrived has the weights of the rows that keepers have shown.
+	arrived map[arrival]uint64
 	// handOver is the state of this process's last memoMark, and handedOver has those of others.
 	handOver, handedOver []byte
 }
@@ -456,7 +456,7 @@ func (b *Book) seal(p *Page) {
 	if b.check.answered && !b.Checking() {
 		checkedFrom = 0
 	}
-	b.unsealed, p.marks = nil, b.feeders.marks(last, checkedFrom)
+	b.unsealed, p.marks = nil, b.feeders.marks(p.row.key, last, checkedFrom)
 	if b.memos.unmarked || b.check.handOver != nil {
 		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch, State: b.check.handOver})
 	}
@@ -475,7 +475,7 @@ func (t *feeders) lastMark(g gap, epoch int64) body.Mark {
 // markLog gives the last marks of a process that stops before it has joined. It closes no page and cannot trust its clock, so they are dated as its log is.
 func (b *Book) markLog() {
 	if end := b.check.logEnd; b.check.joinedAt == 0 && b.feeders.sound && end > 0 && len(b.feeders.byID) > 0 {
-		marks := append(b.feeders.marks(true, 0), b.feeders.lastMark(b.check.inherited, end))
+		marks := append(b.feeders.marks(settle.Key{}, true, 0), b.feeders.lastMark(b.check.inherited, end))
 		b.amend(b.host.ID, end, end, func(_, _ int64) *body.Body { return body.Marked(nil, end, marks) })
 	}
 }
@@ -489,6 +489,7 @@ func (b *Book) take(w *Write, p *Page, epoch int64) {
 	if b.feeders.take(named, epoch, b.open, entry, p.ticket); w.Memo != nil {
 		b.feeders.lastMemo, b.feeders.changed = entry, true
 	}
+	b.feeders.note(named, p.row.key, p.follows, p.row.last)
 	if b.noteGuess(w, epoch); named.ID != "" {
 		b.resume(&b.feeders.byID[named.ID].doubt, named.Sequence)
 		b.check.over = b.check.over || b.check.asked

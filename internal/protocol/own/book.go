@@ -6,6 +6,7 @@
 // Where some of those writes are missing, it starts from the keepers' copy (gaps.go).
 //
 // A write that no live answer will have goes into a row of its own, under a made-up boot, which counts no node.
+// If its minute has ended, the key also says when it was booked. Writes that are too old for minutes share a row by the hour.
 //
 // A Book is not safe for concurrent use. Only Open waits for the disk.
 package own
@@ -20,6 +21,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 	"peerstat/internal/protocol/wal"
@@ -30,10 +32,11 @@ const keptFor = time.Minute
 
 // Host is what a Book needs of its node.
 type Host struct {
-	ID   ident.ID
-	Name string
-	Boot uint32
-	// Seat is as in body.Tenure, and ForgetAfter as in roster.Host.
+	ID           ident.ID
+	Name, Region string
+	Boot         uint32
+	// Seat and Ephemeral are as in body.Tenure, and ForgetAfter as in roster.Host.
+	Ephemeral   bool
 	Seat        uint32
 	ForgetAfter time.Duration
 	Epochs      clock.Epochs
@@ -53,9 +56,10 @@ type Host struct {
 	Names      Names
 	// Put hands a row to settlement.
 	Put func(settle.Row)
-	// HasRoom and IsOnDisk are those of settle.Service.
-	HasRoom  func() bool
-	IsOnDisk func(settle.Key) bool
+	// Read, HasRoom, IsOnDisk and IsTooOld are those of settle.Service.
+	Read               func(settle.Query, func([]settle.Row, error))
+	HasRoom            func() bool
+	IsOnDisk, IsTooOld func(settle.Key) bool
 }
 
 // Book has the rows that can still grow, and knows which others are in the log.
@@ -73,6 +77,8 @@ type Book struct {
 	madeUp     uint64
 	attendance attendance
 	namesakes  namesakes
+	// fates are those of the neighbours that this process has put into rows.
+	fates []roster.Fate
 	// open is the epoch of the latest page. unsealed is that page, until it has its marks.
 	open     int64
 	unsealed *Page
@@ -128,7 +134,7 @@ type takenRow struct {
 func New() *Book {
 	return &Book{
 		log: wal.New(nil), awaitSync: func(wal.Ticket) {}, untaken: map[settle.Key]uint64{}, loose: map[settle.Key]settle.Row{},
-		check: check{arrived: map[uint32]uint64{}},
+		check: check{arrived: map[arrival]uint64{}},
 	}
 }
 
@@ -151,10 +157,13 @@ func streamOf(key settle.Key) string { return hex.EncodeToString(key.Append(nil)
 
 // rowFor returns the row that takes a minute's pages. A key is used only once, since what a row had is forgotten when it ends.
 func (b *Book) rowFor(minute settle.Period, late bool) *row {
-	if at := slices.IndexFunc(b.rows, func(r *row) bool { return r.key.Period == minute && r.late == late && !r.ended }); at >= 0 {
+	key, nth := settle.Key{Source: settle.Source{ID: b.host.ID, Boot: b.host.Boot}, Period: minute}, minute.Start/settle.Minute.Seconds()
+	if late {
+		key = b.booked(key)
+	}
+	if at := slices.IndexFunc(b.rows, func(r *row) bool { return r.key.Period == key.Period && r.late == late && !r.ended }); at >= 0 {
 		return b.rows[at]
 	}
-	key, nth := settle.Key{Source: settle.Source{ID: b.host.ID, Boot: b.host.Boot}, Period: minute}, minute.Start/settle.Minute.Seconds()
 	if late || b.minutes.Has(nth) {
 		b.madeUp++
 		key.Boot = b.madeUpBoot(b.madeUp)
@@ -167,6 +176,11 @@ func (b *Book) rowFor(minute settle.Period, late bool) *row {
 	}
 	b.rows = append(b.rows, r)
 	return r
+}
+
+// booked returns the key under which a late row is made now.
+func (b *Book) booked(key settle.Key) settle.Key {
+	return settle.DatedKey(key.Source, key.Period, settle.MinuteOf(b.host.Epochs, b.host.Epochs.At(b.host.Now.Wall)))
 }
 
 // Step starts the work that is due. It has no time of its own: a node calls it at each close, and that is often enough.
@@ -307,7 +321,7 @@ func (b *Book) saveIndexes() {
 func (r *row) add(pages []*Page, turns *body.Turns) []byte {
 	defer turns.Take(r.bytes)()
 	for _, p := range pages {
-		r.figures = body.Marked(sum(r.figures, p.figures()), p.epoch, p.marks)
+		r.figures = body.Marked(sum(r.figures, body.Unawaited(p.figures(), p.unawaited)), p.epoch, p.marks)
 		if p.tenure.Disk != 0 && (r.figures != nil || p.tenure.Ended || p.claims != nil) {
 			r.figures = body.Signed(r.figures, p.tenure, p.claims...)
 		}

@@ -32,7 +32,7 @@ func unwaived(rows []*body.Body) (claims []claimed) {
 	for _, figures := range rows {
 		t, _ := figures.Tenure() // A row that has only a claim still has the disk.
 		for _, c := range figures.Claims() {
-			if claims = append(claims, claimed{c, t.Disk}); c.Kind == body.Waived {
+			if claims = append(claims, claimed{c, t.Disk}); c.Kind == body.Waived || c.Kind == body.GivenUp {
 				waived[c.Disk] = max(waived[c.Disk], c.Last)
 			}
 		}
@@ -41,10 +41,17 @@ func unwaived(rows []*body.Body) (claims []claimed) {
 	return slices.DeleteFunc(claims, func(c claimed) bool { return c.Last <= waived[c.Disk] })
 }
 
+// isGivenUp reports whether some rows write a process off from its last epoch on.
+func isGivenUp(rows []*body.Body, t body.Tenure) bool {
+	return slices.ContainsFunc(rows, func(b *body.Body) bool {
+		return slices.ContainsFunc(b.Claims(), func(c body.Claim) bool { return c.Kind == body.GivenUp && c.Disk == t.Disk && c.Last > t.Last })
+	})
+}
+
 // seeksAnother reports whether a process has claimed one whose disk it did not know, and no tenure can be that one's.
 // Its last row may be some epochs older than the claim.
 func seeksAnother(claims []claimed, tenures []body.Tenure, lag int64) bool {
-	claims = slices.DeleteFunc(slices.Clone(claims), func(c claimed) bool { return c.Disk != 0 })
+	claims = slices.DeleteFunc(slices.Clone(claims), func(c claimed) bool { return c.Disk != 0 || c.Kind == body.Held })
 	return len(claims) > 0 && !slices.ContainsFunc(tenures, func(t body.Tenure) bool {
 		return t.Disk != 0 && t.Last >= claims[0].First-lag && !slices.ContainsFunc(claims, func(c claimed) bool { return c.by == t.Disk })
 	})

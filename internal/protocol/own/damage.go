@@ -64,7 +64,7 @@ func (b *Book) noteDamage(key settle.Key, epochs clock.Epochs) {
 	first, last := epochs.OfMinutes(key.Start/60, 1)
 	b.damaged = append(b.damaged, damagedRow{key, first})
 	key.Boot = uint32(ident.Mix(uint64(key.Boot), 0, 1))
-	lost := replay{origin: summary.Origin{ID: key.ID}}
+	lost := replay{origin: summary.Origin{ID: key.ID}, source: key.Source}
 	for epoch := first; epoch <= max(first, last); epoch++ {
 		lost.add(entry{epoch: epoch, Write: Write{Batches: []*summary.Batch{{LostAny: true}}}})
 	}

@@ -13,6 +13,7 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 	"peerstat/internal/protocol/wal"
 )
@@ -57,13 +58,17 @@ func (e *ForgottenError) Error() string {
 }
 
 type feeders struct {
-	byID map[string]*feeder
+	// isInPlace is set if the log was written on this machine.
+	isInPlace bool
+	byID      map[string]*feeder
 	// retired are those that have made room, by the hashes of their ids. Any other may have had writes taken up to the epoch lostIn.
 	retired map[uint64]retiree
 	lostIn  int64
 	// parting are the marks of those that were retired before a page had their last write.
 	parting []body.Mark
 	unsent  unsentWrites
+	// latestUnsent has the run that each feeder's next write may extend.
+	latestUnsent map[string]*unsentWrite
 	// writes counts those with a feeder, and inherited those of earlier processes. changed is set while the log lacks the table as it is.
 	writes, inherited uint64
 	changed           bool
@@ -256,10 +261,10 @@ func (t *feeders) take(named Feeder, epoch, open int64, entry entryRef, ticket w
 	}
 }
 
-// marks returns those of the feeders that have written since the last call. A process's last marks are of all, and only they have positions.
+// marks returns, for a row, those of the feeders that have written since the last call. A process's last marks are of all, and only they have positions.
 // After any other it may have taken more, which an answer has counted or its disk may yet deliver.
 // A position from before some epoch is left out, since the next process may not look as far back for a later one.
-func (t *feeders) marks(last bool, checkedFrom int64) (marks []body.Mark) {
+func (t *feeders) marks(in settle.Key, last bool, checkedFrom int64) (marks []body.Mark) {
 	marks, t.parting = t.parting, nil
 	for _, id := range t.ids() {
 		f, position := t.byID[id], ""
@@ -270,7 +275,7 @@ func (t *feeders) marks(last bool, checkedFrom int64) (marks []body.Mark) {
 			f.unmarked, marks = false, append(marks, body.Mark{Feeder: id, Epoch: f.at, State: f.append(nil, position)})
 		}
 	}
-	return t.qualify(marks, last)
+	return t.qualify(marks, in, last)
 }
 
 // learn takes the mark of another process without some numbers, unless the table has later writes of that feeder. The log accounts for the epochs up to ownUntil.

@@ -132,10 +132,10 @@ func (b *Book) mend(r *rebuilding, copies []settle.Row, areAll bool) {
 // rebuildFrom returns a row as rebuilt from the heaviest copy of it among some rows of its minute. It waits for the disk.
 func (b *Book) rebuildFrom(copies []settle.Row, r *rebuilding) *rebuilding {
 	for _, c := range copies {
-		if c.Period = r.row.Period; c.Key != r.row.Key || c.Weight <= r.base {
+		if c.Period, c.Booked = r.row.Period, r.row.Booked; c.Key != r.row.Key || c.Weight <= r.base {
 			continue
 		}
-		better := &rebuilding{replay: replay{origin: r.origin, region: r.region}, tenure: r.tenure}
+		better := &rebuilding{replay: replay{origin: r.origin, source: r.source, region: r.region}, tenure: r.tenure}
 		if better.begin(c, c.Weight, b.host.Epochs) != nil {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
 
@@ -67,8 +68,9 @@ func (b *Book) flag(s *suspects) {
 		return
 	}
 	batches, epochs := []*summary.Batch{{Missing: s.sorted(), Lost: len(s.keys) == maxGuessed, BestEffort: true}}, b.host.Epochs
+	earlier := len(b.amends)
 	b.amend(b.host.ID, s.first, s.last, func(first, last int64) *body.Body {
-		flags := replay{origin: summary.Origin{ID: b.host.ID}}
+		flags := replay{origin: summary.Origin{ID: b.host.ID}, source: settle.Source{ID: b.host.ID, Boot: b.madeUpBoot(b.madeUp)}}
 		for epoch := first; epoch <= last; epoch++ {
 			if epoch == first || epochs.MinuteOf(epoch) != epochs.MinuteOf(epoch-1) {
 				flags.add(entry{epoch: epoch, Write: Write{Batches: batches}})
@@ -76,6 +78,9 @@ func (b *Book) flag(s *suspects) {
 		}
 		return flags.end()
 	})
+	for i := earlier; i < len(b.amends); i++ {
+		b.amends[i].Key = b.booked(b.amends[i].Key)
+	}
 	*s, b.feeders.changed = suspects{}, true
 }
 

@@ -3,7 +3,6 @@ package own
 import (
 	"time"
 
-	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
@@ -14,8 +13,12 @@ import (
 const (
 	// backlog is the disk that such pages claim. All real ones are odd.
 	backlog = 2
+	// nobody is the disk of a claim that none of the name's own is to answer for.
+	nobody = 4
 	// Rows that peers have taken reach the history within risesIn, once their minute has ended. For so long readers may take it from live answers.
 	risesIn = time.Minute
+	// After mostAway a node takes it that it may have aged out, since peers can have a shorter ForgetAfter than its own.
+	mostAway = 15 * time.Minute
 )
 
 // hold has the epochs from first to last claimed, or none if first is zero. The claim is withdrawn at the close of the epoch ends.
@@ -31,9 +34,9 @@ func (b *Book) holdOpen(p *Page) {
 	a, h := &b.attendance, &b.attendance.hold
 	_, ends := b.host.Epochs.OfMinutes(b.host.Epochs.MinuteOf(p.epoch), 1)
 	ends += b.epochsIn(risesIn - 1)
-	mayHaveAged := a.uncovered != 0 && p.epoch+newsTakes >= a.uncovered+b.epochsIn(roster.LeastAway)
+	mayHaveAged := a.uncovered != 0 && p.epoch+newsTakes >= a.uncovered+b.epochsIn(min(b.host.ForgetAfter, mostAway))
 	switch isJoining := p.epoch <= b.check.firstEpoch+newsTakes; {
-	case mayHaveAged && !isJoining && !p.tenure.Ended && b.claimKind() == body.Lasting:
+	case mayHaveAged && !isJoining && !p.tenure.Ended && !b.host.Ephemeral:
 		*h = hold{first: earliest(h.first, p.epoch), last: p.epoch, ends: ends}
 		p.claims = append(p.claims, body.Claim{Disk: backlog, Kind: body.Held, First: p.epoch, Last: p.epoch})
 	case h.first == 0:
@@ -55,7 +58,7 @@ func (b *Book) holdOpen(p *Page) {
 // hasUntaken reports whether no peer has some row that ends by an epoch.
 func (b *Book) hasUntaken(epoch int64) bool {
 	for key := range b.untaken {
-		if key.End() <= settle.MinuteOf(b.host.Epochs, epoch).Start {
+		if key.End() <= settle.MinuteOf(b.host.Epochs, epoch).Start && !b.host.IsTooOld(key) {
 			return true
 		}
 	}

@@ -28,7 +28,11 @@ func (b *Book) recallLife(cfg Config) {
 	for i := range l.disks {
 		l.disks[i] = r.Uint32()
 	}
-	if l.until = int64(r.Uint64()); r.Err() == nil && id == ident.Of(cfg.Region, cfg.Name) && !cfg.IsCopy {
+	switch l.until = int64(r.Uint64()); {
+	case r.Err() != nil:
+	case id != ident.Of(cfg.Region, cfg.Name):
+		b.namesakes.former = id
+	case !cfg.IsCopy:
 		b.namesakes.lived = l
 	}
 }

@@ -24,6 +24,11 @@ type move struct {
 	markedIn int64
 }
 
+// Former returns the id of the log's last process, if this one has taken its place under another name or region.
+func (b *Book) Former() (id ident.ID, ok bool) {
+	return b.namesakes.former, b.feeders.isInPlace && b.namesakes.former != ident.ID{}
+}
+
 // markMove comes before a write is logged. A process that no feeder and no sender of totals has reached has made nothing out of date.
 func (b *Book) markMove(w *Write) {
 	t, m := &b.feeders, &b.feeders.move

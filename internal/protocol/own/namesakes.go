@@ -9,14 +9,15 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
-	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
 
 // Another process of the node's name that has fallen silent may have crashed, or be cut off and still take writes. So it is owed
 // as a silent node is, until it is seen to have ended: it stopped, an operator forgot it, or a later process has its log or its seat.
+// An ephemeral one is written off when it ages out.
 // The roster says whether there may be one, the keepers' rows say which, and this process's pages claim its epochs.
 
 const (
@@ -34,6 +35,8 @@ type namesakes struct {
 	// own is this process's tenure, and others are the disks whose latest process has not been seen to end.
 	own    body.Tenure
 	others []namesake
+	// givenUp are the disks that it has written off, each after its last.
+	givenUp []namesake
 	// takenOver are the disks on which it has carried on another's claims, or made up for its log's.
 	takenOver []uint32
 	// unasked is when the disk's first process started, until the roster has told one of them whether the name is older.
@@ -42,6 +45,8 @@ type namesakes struct {
 	isTold  bool
 	// ran is the last epoch in which the roster has seen an earlier process, and ended the last in which it has seen the name end.
 	ran, ended int64
+	// born is the first epoch in which it has seen the name.
+	born int64
 	// hasEarlier is set once the roster has shown one that may not have ended, and explained once rows have shown that one, or it has.
 	hasEarlier, explained bool
 	// isVouched is set once it has heeded Earlier.IsVouched.
@@ -57,6 +62,8 @@ type namesakes struct {
 	// lived is the note of the folder's earlier processes, and followsOn is set if this one began as they ended.
 	lived     life
 	followsOn bool
+	// former is the id of the folder's last process, if that was another.
+	former ident.ID
 }
 
 // namesake is a disk that is awaited. The disk zero is that of a process which only the roster has seen.
@@ -64,6 +71,7 @@ type namesake struct {
 	disk uint32
 	// last is its last epoch that keepers have. Those from first to claimed have been claimed, and none after until will be.
 	last, first, claimed, until int64
+	ephemeral                   bool
 }
 
 // recallTenure carries on the disk's, unless the log may be a copy.
@@ -74,7 +82,11 @@ func (b *Book) recallTenure() {
 	for range r.Int(maxNamesakes) {
 		n.others = append(n.others, namesake{disk: r.Uint32(), last: r.Varint(), first: r.Varint(), until: r.Varint()})
 	}
-	if n.unasked = time.Duration(r.Varint()); r.Err() != nil || !b.feeders.sound {
+	n.unasked = time.Duration(r.Varint())
+	for i := 0; i < len(n.others) && r.Len() > 0; i++ {
+		n.others[i].ephemeral = r.Bool()
+	}
+	if r.Err() != nil || !b.feeders.sound {
 		*n = namesakes{}
 	}
 }
@@ -84,7 +96,7 @@ func (b *Book) beginTenure() {
 	if n.own.Disk == 0 {
 		n.unasked = b.host.Now.Wall
 	}
-	n.own = body.Tenure{Disk: cmp.Or(n.own.Disk, b.newDisk()), Seat: b.host.Seat, Nth: n.own.Nth + 1}
+	n.own = body.Tenure{Disk: cmp.Or(n.own.Disk, b.newDisk()), Seat: b.host.Seat, Nth: n.own.Nth + 1, Ephemeral: b.host.Ephemeral}
 	for i := range n.others {
 		n.others[i].claimed = max(n.others[i].first-1, b.attendance.accounted.Last()-unsavedEpochs)
 	}
@@ -101,7 +113,11 @@ func (b *Book) saveTenure() {
 		state = binary.BigEndian.AppendUint32(state, o.disk)
 		state = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(state, o.last), o.first), o.until)
 	}
-	if state = binary.AppendVarint(state, int64(n.unasked)); !bytes.Equal(state, n.saved) {
+	state = binary.AppendVarint(state, int64(n.unasked))
+	for _, o := range n.others {
+		state = wire.AppendBool(state, o.ephemeral)
+	}
+	if !bytes.Equal(state, n.saved) {
 		n.saved = state
 		b.log.Snapshot(tenureStream, 1, state)
 	}
@@ -130,7 +146,7 @@ func (b *Book) Suspect(hasCalled bool) {
 
 // Awaits reports whether windows may lack the writes of another process of the node's name.
 func (b *Book) Awaits() bool {
-	return b.lacksPredecessor() || slices.ContainsFunc(b.namesakes.others, func(o namesake) bool { return o.until >= b.open })
+	return b.lacksPredecessor() || slices.ContainsFunc(b.namesakes.others, func(o namesake) bool { return o.until >= b.open || o.ephemeral })
 }
 
 // Outlived reports whether one that is silent is awaited, or may have to be, so that the name does not end with this process.
@@ -140,7 +156,9 @@ func (b *Book) Outlived() bool {
 
 // HasDisplaced reports whether one has been awaited in vain for so long that an operator should know.
 func (b *Book) HasDisplaced() bool {
-	return slices.ContainsFunc(b.namesakes.others, func(o namesake) bool { return max(o.last, o.first)+b.epochsIn(askFor) < b.open && o.until >= b.open })
+	return slices.ContainsFunc(b.namesakes.others, func(o namesake) bool {
+		return !o.ephemeral && max(o.last, o.first)+b.epochsIn(askFor) < b.open && o.until >= b.open
+	})
 }
 
 // lacksPredecessor reports whether the roster has seen an earlier process run, of whose end and rows nothing is known.
@@ -157,9 +175,10 @@ func (b *Book) consultRoster() {
 		started, logEnd = n.unasked, 0
 	}
 	was := b.host.Names.Earlier(started)
+	n.born = was.Born
 	if before := b.check.firstEpoch - 1; was.IsVouched && !n.isVouched {
 		n.isVouched, n.ended = true, max(n.ended, before)
-		b.WriteOff(b.host.ID, before, before) // so that later processes know it too
+		b.noteEnded(before, before) // so that later processes know it too
 		for _, o := range slices.Clone(n.others) {
 			if o.last <= before {
 				b.waive(o.disk, o.last)
@@ -262,26 +281,33 @@ func (b *Book) review(rows []settle.Row) {
 		later := tenures[i+1:]
 		switch {
 		case t.Disk == 0 || t.Disk == n.own.Disk || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Disk == t.Disk }):
+		case isGivenUp(bodies, t):
+			b.waive(t.Disk, t.Last)
 		case t.Ended || n.lived.had(t.Disk, t.Last) || t.Seat != 0 && (t.Seat == n.own.Seat || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Seat == t.Seat })):
-			if b.waive(t.Disk, t.Last); !t.Ended && t.Last > ended && len(later) == 0 {
+			b.waive(t.Disk, t.Last)
+			switch {
+			case t.Ended || t.Last <= ended:
+			case t.Ephemeral && !n.hasGivenUp(t.Disk, t.Last): // What it had not delivered has gone with it.
+				b.giveUp(t.Disk, t.Last, t.Last)
+			case !t.Ephemeral && len(later) == 0:
 				b.disownEpochsAfter(t)
 			}
 		case t.Last <= ended:
 			b.waive(t.Disk, ended)
 		default:
-			b.await(t.Disk, t.Last)
+			b.await(t.Disk, t.Last, t.Ephemeral)
 		}
 	}
 	claims := slices.DeleteFunc(unwaived(bodies), func(c claimed) bool { return c.First <= ended })
 	for _, c := range claims { // The awaited one's own rows may be older than any that were read.
 		if c.Disk != 0 && c.Disk != n.own.Disk && c.Kind != body.Held && !slices.Contains(n.takenOver, c.Disk) {
 			if n.takenOver = append(n.takenOver, c.Disk); !slices.ContainsFunc(tenures, func(t body.Tenure) bool { return t.Disk == c.Disk }) {
-				b.await(c.Disk, c.First-1)
+				b.await(c.Disk, c.First-1, c.Kind == body.Owed && b.host.Ephemeral)
 			}
 		}
 	}
 	if b.explainBy(tenures, claims, ended); b.lacksPredecessor() {
-		b.await(0, n.ran)
+		b.await(0, n.ran, b.host.Ephemeral)
 	}
 	b.saveTenure()
 }
@@ -328,10 +354,15 @@ func (b *Book) explainBy(tenures []body.Tenure, claims []claimed, ended int64) {
 }
 
 // await has pages claim a disk's epochs after its last, for as long as a silent node is expected.
-func (b *Book) await(disk uint32, last int64) {
-	n, until := &b.namesakes, max(last, b.open)+b.epochsIn(b.host.ForgetAfter)
+// An ephemeral one ages from when it was last seen, so that a chain of successors does not keep it awaited.
+func (b *Book) await(disk uint32, last int64, ephemeral bool) {
+	n, seen := &b.namesakes, max(last, b.open)
+	if ephemeral && disk != 0 {
+		seen = max(last, min(n.ran, last+b.epochsIn(lagsBy))) + newsTakes
+	}
+	until := seen + b.epochsIn(b.host.ForgetAfter)
 	at := slices.IndexFunc(n.others, func(o namesake) bool { return o.disk == disk })
-	if at >= 0 && last <= n.others[at].last {
+	if at >= 0 && last <= n.others[at].last || n.hasGivenUp(disk, last) {
 		return
 	}
 	if at >= 0 && n.others[at].until >= last {
@@ -343,7 +374,12 @@ func (b *Book) await(disk uint32, last int64) {
 		first = max(first, b.check.firstEpoch)
 	}
 	n.others = slices.DeleteFunc(n.others, func(o namesake) bool { return o.disk == disk })
-	n.others = append(n.others[max(len(n.others)+1-maxNamesakes, 0):], namesake{disk: disk, last: last, first: first, claimed: first - 1, until: until})
+	n.others = append(n.others[max(len(n.others)+1-maxNamesakes, 0):], namesake{disk: disk, last: last, first: first, claimed: first - 1, until: until, ephemeral: ephemeral})
+}
+
+// hasGivenUp reports whether a disk is written off, and has delivered nothing since.
+func (n *namesakes) hasGivenUp(disk uint32, last int64) bool {
+	return slices.ContainsFunc(n.givenUp, func(o namesake) bool { return o.disk == disk && o.last >= last })
 }
 
 // waive stops awaiting a disk, and withdraws the claims on its epochs after one.
@@ -359,7 +395,7 @@ func (b *Book) waive(disk uint32, last int64) {
 // claim puts rows that have nothing but a claim.
 func (b *Book) claim(c body.Claim) {
 	b.amend(b.host.ID, c.First, c.Last, func(first, last int64) *body.Body {
-		return body.Claiming(b.namesakes.own.Disk, body.Claim{Disk: c.Disk, Kind: c.Kind, First: first, Last: last})
+		return body.Claiming(b.namesakes.own.Disk, body.Claim{Disk: c.Disk, Kind: c.Kind, First: first, Last: last}).Named(b.host.Region, b.host.Name)
 	})
 }
 
@@ -371,11 +407,11 @@ func (b *Book) sign(p *Page) {
 		b.claim(body.Claim{Disk: n.own.Disk, First: p.epoch + 1, Last: p.epoch + newsTakes}) // Another may stop before it learns of this.
 	}
 	if b.lacksPredecessor() && (p.tenure.Ended || p.epoch > b.check.firstEpoch) { // The first look may take long.
-		b.await(0, n.ran)
+		b.await(0, n.ran, b.host.Ephemeral)
 	}
 	for i := range n.others {
 		o := &n.others[i]
-		b.claim(body.Claim{Disk: o.disk, Kind: b.claimKind(), First: o.claimed + 1, Last: min(p.epoch-1, o.until)})
+		b.claim(body.Claim{Disk: o.disk, Kind: o.claimKind(), First: o.claimed + 1, Last: min(p.epoch-1, o.until)})
 		o.claimed = max(o.claimed, min(p.epoch, o.until))
 	}
 	p.claims = b.claimsOn(p.epoch, p.epoch)
@@ -386,16 +422,16 @@ func (b *Book) sign(p *Page) {
 // claimsOn returns those that a row must have if it covers the node's id in some epochs.
 func (b *Book) claimsOn(first, last int64) (claims []body.Claim) {
 	for _, o := range b.namesakes.others {
-		if c := (body.Claim{Disk: o.disk, Kind: b.claimKind(), First: max(first, o.first), Last: min(last, o.until)}); c.First <= c.Last {
+		if c := (body.Claim{Disk: o.disk, Kind: o.claimKind(), First: max(first, o.first), Last: min(last, o.until)}); c.First <= c.Last {
 			claims = append(claims, c)
 		}
 	}
 	return claims
 }
 
-func (b *Book) claimKind() body.ClaimKind {
-	if b.host.ForgetAfter >= roster.LeastAway {
-		return body.Lasting
+func (o namesake) claimKind() body.ClaimKind {
+	if o.ephemeral {
+		return body.Owed
 	}
-	return body.Owed
+	return body.Lasting
 }

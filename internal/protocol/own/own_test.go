@@ -593,3 +593,9 @@ func TestAProcessThatTookNoWritePassesOnWhatCrashedOnesTook(t *testing.T) {
 		t.Errorf("the latest is %+v", h.book.Latest("g"))
 	}
 }
+
+func (alone) Fates() []roster.Fate { return nil }
+
+func (a alone) VacantAround(_ ident.ID, epoch int64, earlier ident.Ranges) (ident.Ranges, bool) {
+	return a.Vacant(epoch, earlier)
+}

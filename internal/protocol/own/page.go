@@ -24,9 +24,11 @@ type Page struct {
 	ticket          wal.Ticket
 	// entries are the writes of a late page. Those of any other are in the node's Readings.
 	entries [][]byte
-	marks   []body.Mark
-	tenure  body.Tenure
-	claims  []body.Claim
+	// unawaited counts the writes that were.
+	unawaited int
+	marks     []body.Mark
+	tenure    body.Tenure
+	claims    []body.Claim
 	// figures is set by the close. It runs beside the node.
 	figures func() *body.Body
 }
@@ -69,6 +71,7 @@ func (p *Page) Log(w *Write) wal.Ticket {
 		return wal.Needless
 	}
 	p.book.markMove(w)
+	p.unawaited += w.amends()
 	var room [64]byte
 	p.append(w.head(room[:0], p.epoch, p.epoch, p.place), w.Encoded, p.book.noteMemo(w.Memo))
 	p.book.take(w, p, p.epoch)
@@ -143,7 +146,6 @@ func (b *Book) LogLate(epoch int64, w *Write) wal.Ticket {
 	b.markMove(w)
 	p := b.logLate(epoch, slices.Concat(w.head(nil, epoch, b.open, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
 	b.take(w, p, epoch)
-	b.feeders.note(w.Feeder, p.row.key, p.follows, p.row.last)
 	b.boundLate()
 	return p.ticket
 }
@@ -180,7 +182,7 @@ func (b *Book) closeLate() {
 func (p *Page) closeLate() {
 	region := p.book.host.Place().Region
 	p.figures = func() *body.Body {
-		again := replay{origin: summary.Origin{ID: p.row.key.ID, Name: p.book.host.Name}, region: region}
+		again := replay{origin: summary.Origin{ID: p.row.key.ID, Name: p.book.host.Name}, source: p.row.key.Source, region: region}
 		for _, encoded := range p.entries {
 			if e, err := readEntry(encoded); err == nil {
 				again.add(e)

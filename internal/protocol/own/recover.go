@@ -65,7 +65,7 @@ func Open(cfg Config) (*Book, error) {
 	slices.SortFunc(b.unread, settle.Key.Compare)
 	err = errors.Join(err, b.checkRows(&found, cfg.Epochs))
 	b.recallFeeders(&found, cfg.Epochs)
-	maps.DeleteFunc(b.feeders.unsent, func(key settle.Key, _ []unsentWrite) bool { // The others have been taken, or are known to be lost.
+	maps.DeleteFunc(b.feeders.unsent, func(key settle.Key, _ []*unsentWrite) bool { // The others have been taken, or are known to be lost.
 		_, isLogged := slices.BinarySearchFunc(streams, streamOf(key), func(s wal.Stream, name string) int { return cmp.Compare(s.Name, name) })
 		return !isLogged || b.isDamaged(key)
 	})
@@ -123,7 +123,7 @@ func (b *Book) readRow(key settle.Key) (covered uint64, row settle.Row, err erro
 
 // rebuild adds to a row's last checkpoint or snapshot the writes that came after it.
 func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
-	stream, again := streamOf(key), replay{origin: summary.Origin{ID: key.ID, Boot: key.Boot}}
+	stream, again := streamOf(key), replay{origin: summary.Origin{ID: key.ID, Boot: key.Boot}, source: key.Source}
 	if key.ID == ident.Of(cfg.Region, cfg.Name) {
 		again.origin.Name = cfg.Name
 	}
@@ -160,7 +160,7 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 		if number != previous+1 { // A close has used up a number.
 			page = number
 		}
-		if previous = number; e.place.Expected == 0 && number > noted {
+		if previous = number; number > noted {
 			b.feeders.note(e.Feeder, key, page, number)
 		}
 		if e.epoch+e.late >= recent && (e.Feeder.ID != "" || e.memo.data != nil) {

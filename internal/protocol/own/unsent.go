@@ -12,17 +12,20 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// A dated write is in a row of its own, which may leave long after the mark that lists its number, or never.
+// A write's row may leave long after a later mark that lists its number, or never: a dated write has a row of its own, and after a cut the newest minute leaves first.
 // So a mark names the rows that no peer had taken, and a later process believes their numbers only once keepers show those rows.
 // The list is logged with the table of feeders, since the process that recovers those rows makes marks of the same numbers.
 
 // maxUnsent is how many a mark names. One more stands for all the others.
 const maxUnsent = 2048
 
-// unsent is a run of a feeder's numbers in a late row.
+// maxUnsentUndated is how many runs of undated writes name their rows, beside those of the open minute.
+const maxUnsentUndated = 512
+
+// unsent is a run of a feeder's numbers in one row.
 type unsent struct {
 	run
-	// The row has a boot of its own, and starts at a time in seconds. It has the writes if it weighs entry or more.
+	// The row has a boot, and starts at a time in seconds. It has the writes if it weighs entry or more.
 	boot  uint32
 	start int64
 	// entry is zero if no row is named.
@@ -30,7 +33,7 @@ type unsent struct {
 }
 
 // unsentWrites has those of the rows that no peer has taken.
-type unsentWrites map[settle.Key][]unsentWrite
+type unsentWrites map[settle.Key][]*unsentWrite
 
 type unsentWrite struct {
 	unsent
@@ -39,7 +42,7 @@ type unsentWrite struct {
 	page uint64
 }
 
-// note takes a write that is an entry of a late row, in the page that follows some number.
+// note takes a write that is an entry of a row, in the page that follows some number.
 func (t *feeders) note(named Feeder, key settle.Key, page, entry uint64) {
 	if named.ID == "" {
 		return
@@ -47,15 +50,40 @@ func (t *feeders) note(named Feeder, key settle.Key, page, entry uint64) {
 	if t.unsent == nil {
 		t.unsent = unsentWrites{}
 	}
-	const turns = 64 // So many feeders may alternate.
-	all := t.unsent[key]
-	for i := len(all) - 1; i >= max(len(all)-turns, 0); i-- {
-		if w := &all[i]; w.feeder == named.ID && w.page == page && w.last+1 == named.Sequence {
-			w.last, w.entry = named.Sequence, entry
-			return
-		}
+	if w := t.latestUnsent[named.ID]; w != nil && w.boot == key.Boot && w.start == key.Start && w.page == page && w.last+1 == named.Sequence {
+		w.last, w.entry = named.Sequence, entry
+		return
 	}
-	t.unsent[key] = append(all, unsentWrite{unsent{run{named.Sequence, named.Sequence}, key.Boot, key.Start, entry}, named.ID, page})
+	if t.latestUnsent == nil || len(t.latestUnsent) > MaxFeeders {
+		t.latestUnsent = map[string]*unsentWrite{}
+	}
+	w := &unsentWrite{unsent{run{named.Sequence, named.Sequence}, key.Boot, key.Start, entry}, named.ID, page}
+	t.unsent[key], t.latestUnsent[named.ID] = append(t.unsent[key], w), w
+}
+
+// boundUnsent gives each feeder one run that names no row, in place of the oldest undated ones. It lasts until the oldest of their rows is taken.
+func (t *feeders) boundUnsent(open settle.Key) {
+	var oldest settle.Key
+	named, spans := 0, map[string]run{}
+	for _, key := range slices.Backward(t.unsent.keys()) {
+		all := t.unsent[key]
+		if key == open || slices.ContainsFunc(all, func(w *unsentWrite) bool { return w.namesRow() && !w.isUndated() }) {
+			continue
+		}
+		if named += len(all); named <= maxUnsentUndated {
+			continue
+		}
+		for _, w := range all {
+			if t.byID[w.feeder] != nil {
+				spans[w.feeder] = run{min(cmp.Or(spans[w.feeder].first, w.first), w.first), max(spans[w.feeder].last, w.last)}
+			}
+		}
+		delete(t.unsent, key)
+		oldest = key
+	}
+	for _, id := range slices.Sorted(maps.Keys(spans)) {
+		t.unsent[oldest] = append(t.unsent[oldest], &unsentWrite{unsent: unsent{run: spans[id]}, feeder: id})
+	}
 }
 
 // noted returns the last entry of a row that is listed.
@@ -67,7 +95,7 @@ func (u unsentWrites) noted(key settle.Key) (entry uint64) {
 }
 
 func (u unsentWrites) taken(key settle.Key, weight uint64) {
-	if all := slices.DeleteFunc(u[key], func(w unsentWrite) bool { return w.entry <= weight }); len(all) > 0 {
+	if all := slices.DeleteFunc(u[key], func(w *unsentWrite) bool { return w.entry <= weight }); len(all) > 0 {
 		u[key] = all
 	} else {
 		delete(u, key)
@@ -77,10 +105,14 @@ func (u unsentWrites) taken(key settle.Key, weight uint64) {
 func (u unsentWrites) keys() []settle.Key { return slices.SortedFunc(maps.Keys(u), settle.Key.Compare) }
 
 // qualify ends each mark with its feeder's unsent numbers. A process's last marks go with a register that has the numbers
-// of the retired feeders too, so each of those that has any unsent gets a mark.
-func (t *feeders) qualify(marks []body.Mark, last bool) []body.Mark {
+// of the retired feeders too, so each of those that has any unsent gets a mark. The row that has the marks needs no naming.
+func (t *feeders) qualify(marks []body.Mark, in settle.Key, last bool) []body.Mark {
+	t.boundUnsent(in)
 	byFeeder := map[string][]unsent{}
 	for _, key := range t.unsent.keys() {
+		if key == in {
+			continue
+		}
 		for _, w := range t.unsent[key] {
 			if last && byFeeder[w.feeder] == nil && t.byID[w.feeder] == nil && !slices.ContainsFunc(marks, func(m body.Mark) bool { return m.Feeder == w.feeder }) {
 				f := t.find(w.feeder)
@@ -135,7 +167,7 @@ func readUnsentWrites(r *wire.Reader) unsentWrites {
 		key := settle.ReadKey(r)
 		for range r.Int(r.Len()) {
 			id, numbers, entry := string(r.Bytes(MaxFeederID)), readRun(r), r.Uvarint()
-			u[key] = append(u[key], unsentWrite{unsent{numbers, key.Boot, key.Start, entry}, id, entry})
+			u[key] = append(u[key], &unsentWrite{unsent{numbers, key.Boot, key.Start, entry}, id, entry})
 		}
 	}
 	return u
@@ -158,44 +190,90 @@ func readMark(m body.Mark) (f feeder, all []unsent, ok bool) {
 
 func (u unsent) namesRow() bool { return u.entry > 0 }
 
+func (u unsent) isUndated() bool { return u.entry > settle.OnTime }
+
+func (u unsent) hour() settle.Period { return settle.Period{Start: u.start}.In(settle.Hour) }
+
+// arrival names what a boot has in one step of a read. A late row has a boot to itself, and needs no step.
+type arrival struct {
+	boot        uint32
+	start, step int64
+}
+
 // readUnsent notes which rows have arrived, of those that the marks in some rows name. They may be far older than any of these.
 func (b *Book) readUnsent(read func(settle.Query, func([]settle.Row, error)), rows []settle.Row, done func(error)) {
-	note := func(rows []settle.Row) {
-		for _, r := range rows {
-			if r.ID == b.host.ID {
-				b.check.arrived[r.Boot] = max(b.check.arrived[r.Boot], r.Weight)
-			}
-		}
-	}
-	note(rows)
-	q := b.rowsSince(0)
+	b.noteArrivals(rows, 0)
+	q, steps := b.rowsSince(0), []int64{0}
 	q.Of, q.From, q.To = b.host.ID, math.MaxInt64, 0
 	for _, figures := range b.othersRows(rows) {
 		for _, m := range figures.Marks() {
 			for _, u := range b.lacking(m) {
-				if hour := (settle.Period{Start: u.start, Span: settle.Minute}).In(settle.Hour); u.namesRow() {
-					q.From, q.To = min(q.From, hour.Start), max(q.To, hour.End())
+				if u.namesRow() {
+					q.From, q.To = min(q.From, u.hour().Start), max(q.To, u.hour().End())
+				}
+				if u.isUndated() { // Hours come first, so that a minute which arrives in between is not in them alone.
+					steps = []int64{0, settle.Hour.Seconds(), settle.Minute.Seconds()}
 				}
 			}
 		}
 	}
-	if q.To == 0 {
-		done(nil)
-		return
+	var next func(steps []int64, err error)
+	next = func(steps []int64, err error) {
+		if q.To == 0 || len(steps) == 0 || err != nil {
+			done(err)
+			return
+		}
+		q.Step = steps[0]
+		read(q, func(rows []settle.Row, err error) {
+			b.noteArrivals(rows, steps[0])
+			next(steps[1:], err)
+		})
 	}
-	read(q, func(late []settle.Row, err error) {
-		note(late)
-		done(err)
-	})
+	next(steps, nil)
 }
 
-// lacking returns a mark's unsent numbers that neither the keepers nor the table have.
+func (b *Book) noteArrivals(rows []settle.Row, step int64) {
+	for _, r := range rows {
+		at := arrival{boot: r.Boot, step: step}
+		if step > 0 {
+			at.start = r.Start
+		}
+		if r.ID == b.host.ID {
+			b.check.arrived[at] = max(b.check.arrived[at], r.Weight)
+		}
+	}
+}
+
+func (b *Book) hasArrived(u unsent) bool {
+	if u.isUndated() {
+		return b.check.arrived[arrival{u.boot, u.start, settle.Minute.Seconds()}] >= u.entry
+	}
+	return u.namesRow() && b.check.arrived[arrival{boot: u.boot}] >= u.entry
+}
+
+// isHiddenInHour reports whether keepers have more of an undated run's hour than its minutes show, as when those have expired.
+func (b *Book) isHiddenInHour(u unsent) bool {
+	var minutes uint64
+	hour, step := u.hour(), settle.Minute.Seconds()
+	for start := hour.Start; start < hour.End(); start += step {
+		minutes += b.check.arrived[arrival{u.boot, start, step}]
+	}
+	return b.check.arrived[arrival{u.boot, hour.Start, settle.Hour.Seconds()}] > minutes
+}
+
+// lacking returns a mark's unsent numbers that neither the keepers nor the table have. Those that keepers may have name no row.
 func (b *Book) lacking(m body.Mark) []unsent {
 	_, all, _ := readMark(m)
 	f := b.feeders.find(m.Feeder)
-	return slices.DeleteFunc(all, func(u unsent) bool {
-		return u.namesRow() && b.check.arrived[u.boot] >= u.entry || slices.ContainsFunc(f.runs, func(r run) bool { return r.has(u.first) && r.has(u.last) })
+	all = slices.DeleteFunc(all, func(u unsent) bool {
+		return b.hasArrived(u) || slices.ContainsFunc(f.runs, func(r run) bool { return r.has(u.first) && r.has(u.last) })
 	})
+	for i, u := range all {
+		if u.isUndated() && b.isHiddenInHour(u) {
+			all[i].entry = 0
+		}
+	}
+	return all
 }
 
 func (b *Book) lacksRowsOf(m body.Mark) bool {

@@ -9,7 +9,6 @@ import (
 	"peerstat/internal/base/disk/disktest"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/settle"
-	"peerstat/internal/testtool/known"
 )
 
 // backfill writes one number in each of some minutes, three days back. The keepers get the marks, and the rows of the numbers from some on.
@@ -135,24 +134,22 @@ func TestADatedWriteOfARecoveredLogIsADuplicateOnlyIfItsRowHasLeft(t *testing.T)
 
 // After the cut only the newest minute has left, as it is sent first.
 func TestAnUndatedWriteIsADuplicateOnlyIfItsRowHasLeft(t *testing.T) {
-	known.Bug(t, "If a disk is lost just after a long cut, retries of lost writes can pass for duplicates", `write 2 of "f" is a duplicate`, func(t *testing.T) {
-		h := newHost(t)
-		h.check(nil)
-		for i, isCut := range []bool{false, true, false} {
-			h.cut = isCut
-			h.write(count(1<<i), own.Feeder{ID: "f", Sequence: uint64(i + 1)})
-			for minute := epochs.MinuteOf(h.epoch); epochs.MinuteOf(h.epoch) == minute; {
-				h.settle()
-			}
+	h := newHost(t)
+	h.check(nil)
+	for i, isCut := range []bool{false, true, false} {
+		h.cut = isCut
+		h.write(count(1<<i), own.Feeder{ID: "f", Sequence: uint64(i + 1)})
+		for minute := epochs.MinuteOf(h.epoch); epochs.MinuteOf(h.epoch) == minute; {
+			h.settle()
 		}
-		h.disk, h.counted, h.now.Wall = new(disktest.Disk), h.epoch-1, epochs.Open(h.epoch+1)
-		h.start(false)
-		h.askKeepersFor(3 * time.Minute)
-		if first, last := fate(h.book, "f", 1), fate(h.book, "f", 3); h.total() != 0b101 || first != "a duplicate" || last != first {
-			known.Errorf(t, "keepers have the writes %03b, and those that have left are %s and %s", h.total(), first, last)
-		}
-		h.expectFate("f", 2, "flagged")
-	})
+	}
+	h.disk, h.counted, h.now.Wall = new(disktest.Disk), h.epoch-1, epochs.Open(h.epoch+1)
+	h.start(false)
+	h.askKeepersFor(3 * time.Minute)
+	if first, last := fate(h.book, "f", 1), fate(h.book, "f", 3); h.total() != 0b101 || first != "a duplicate" || last != first {
+		t.Errorf("keepers have the writes %03b, and those that have left are %s and %s", h.total(), first, last)
+	}
+	h.expectFate("f", 2, "flagged")
 }
 
 func TestALogsNumbersOutlastARunOnAnotherFolder(t *testing.T) {
@@ -214,5 +211,28 @@ func TestABacklogFromAPositionThatOnlyPeersHadIsFlagged(t *testing.T) {
 		if h.book.MayRepeat(next, 0) || h.book.MayRepeat(next, h.epoch) {
 			t.Errorf("%s: new lines are flagged", name)
 		}
+	}
+}
+
+func TestAfterAVeryLongCutTheOldestLostNumbersAreRefused(t *testing.T) {
+	const writes = 700
+	h := newHost(t)
+	h.check(nil)
+	h.cut = true
+	for sequence := uint64(1); sequence <= writes; sequence++ {
+		h.write(count(1), own.Feeder{ID: "f", Sequence: sequence})
+		h.settle()
+	}
+	for minute := epochs.MinuteOf(h.epoch); epochs.MinuteOf(h.epoch) == minute; {
+		h.settle()
+	}
+	h.cut = false
+	h.write(count(1), own.Feeder{ID: "f", Sequence: writes + 1})
+	h.settle()
+	h.disk, h.counted, h.now.Wall = new(disktest.Disk), h.epoch-1, epochs.Open(h.epoch+1)
+	h.start(false)
+	h.askKeepersFor(3 * time.Minute)
+	for sequence, want := range map[uint64]string{1: "refused", writes - 400: "flagged", writes: "flagged", writes + 1: "a duplicate"} {
+		h.expectFate("f", sequence, want)
 	}
 }

@@ -1,12 +1,14 @@
 package own
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
 
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
 
@@ -18,6 +20,8 @@ type Write struct {
 	Feeder  Feeder
 	// Memo, if not nil, is given to the next process by Book.Memos.
 	Memo []byte
+	// Unawaited is set if windows may not wait for the node.
+	Unawaited bool
 	// Encoded is set by Encode. It must be if the Book has a disk, or if the write only settles.
 	Encoded []byte
 }
@@ -25,6 +29,14 @@ type Write struct {
 // IsBlank reports whether the write has nothing to keep.
 func (w *Write) IsBlank() bool {
 	return w.Feeder.ID == "" && w.Memo == nil && !slices.ContainsFunc(w.Batches, func(b *summary.Batch) bool { return !b.IsBlank() })
+}
+
+// amends returns 1 if a write that is not dated counts among a window's amendments.
+func (w *Write) amends() int {
+	if w.Unawaited && slices.ContainsFunc(w.Batches, (*summary.Batch).MayHaveReadings) {
+		return 1
+	}
+	return 0
 }
 
 // Encode sets Encoded, in room, unless it is set already. It needs no lock on the node, and fails if a batch is not valid.
@@ -35,7 +47,13 @@ func (w *Write) Encode(room []byte) (err error) {
 	return err
 }
 
+// unawaitedBit is logged above any count of nodes.
+const unawaitedBit = 1 << 30
+
 func (w *Write) head(b []byte, epoch, open int64, at body.Place) []byte {
+	if w.Unawaited && at.Expected > 0 {
+		at.ExpectedHere |= unawaitedBit
+	}
 	b = wire.AppendInt(wire.AppendInt(binary.AppendVarint(binary.AppendVarint(b, epoch), open-epoch), at.Expected), at.ExpectedHere)
 	b = wire.AppendBytes(b, w.Feeder.ID)
 	if w.Feeder.ID != "" {
@@ -54,6 +72,7 @@ type entry struct {
 func readEntry(b []byte) (entry, error) {
 	r := wire.NewReader(b)
 	e := entry{epoch: r.Varint(), late: r.Varint(), place: body.Place{Expected: r.Int(math.MaxInt32), ExpectedHere: r.Int(math.MaxInt32)}}
+	e.Unawaited, e.place.ExpectedHere = e.place.ExpectedHere >= unawaitedBit, e.place.ExpectedHere%unawaitedBit
 	if e.Feeder.ID = string(r.Bytes(MaxFeederID)); e.Feeder.ID != "" {
 		e.Feeder.Sequence, e.Feeder.Position = r.Uvarint(), string(r.Bytes(MaxPosition))
 	}
@@ -66,7 +85,9 @@ func readEntry(b []byte) (entry, error) {
 
 // replay adds up entries. It takes those that do not only settle to be of an epoch that a crash cut short.
 type replay struct {
-	origin  summary.Origin
+	origin summary.Origin
+	// source is that of the row.
+	source  settle.Source
 	region  string
 	epochs  []*replayed
 	figures *body.Body
@@ -76,34 +97,57 @@ type replayed struct {
 	summary.Readings
 	epoch int64
 	place body.Place
+	// writes counts those that have readings, and unawaited those of them that were.
+	writes, unawaited int
+}
+
+func (r *replayed) add(e entry) error {
+	err := r.Add(e.Batches...)
+	if err == nil && slices.ContainsFunc(e.Batches, (*summary.Batch).MayHaveReadings) {
+		r.writes, r.unawaited = r.writes+1, r.unawaited+e.amends()
+	}
+	return err
 }
 
 func (p *replay) add(e entry) {
 	for _, r := range slices.Backward(p.epochs) {
 		if r.epoch == e.epoch {
-			if r.Add(e.Batches...) == nil {
+			if r.add(e) == nil {
 				return
 			}
 			e.place = body.Place{}
 			break // Late writes can take a total past what one summary holds.
 		}
 	}
-	r := &replayed{summary.Readings{Unlimited: true}, e.epoch, e.place}
-	_ = r.Add(e.Batches...) // It was checked before it was logged.
+	r := &replayed{Readings: summary.Readings{Unlimited: true}, epoch: e.epoch, place: e.place}
+	_ = r.add(e) // It was checked before it was logged.
 	p.epochs = append(p.epochs, r)
 }
 
 // end returns figures with the entries added, or nil if there is nothing.
 func (p *replay) end() *body.Body {
+	var parts []*body.Body
+	if p.figures != nil {
+		parts = append(parts, p.figures)
+	}
 	for _, r := range p.epochs {
 		p.origin.Epoch, p.origin.Stopping = r.epoch, r.place.Expected > 0 // That flags its metrics.
 		if leaf := r.Freeze(p.origin); r.place.Expected == 0 {
-			p.figures = sum(p.figures, body.Uncounted(leaf, p.region))
+			parts = append(parts, body.Amending(body.Uncounted(leaf, p.region), r.writes, p.source))
 		} else {
 			leaf.Stopping, leaf.Incomplete, r.place.Region = 0, 1, p.region
-			p.figures = sum(p.figures, body.Counted(leaf, r.place).Covering(p.origin.ID.Range()))
+			parts = append(parts, body.Unawaited(body.Counted(leaf, r.place).Covering(p.origin.ID.Range()), r.unawaited))
 		}
 	}
+	p.figures = sumAll(parts)
 	p.epochs = nil
 	return p.figures
+}
+
+// sumAll adds up bodies by halves, so that an hour's epochs have their quantiles pruned only a few times. It returns nil for none.
+func sumAll(parts []*body.Body) *body.Body {
+	if len(parts) <= 1 {
+		return cmp.Or(parts...)
+	}
+	return sum(sumAll(parts[:len(parts)/2]), sumAll(parts[len(parts)/2:]))
 }

@@ -22,7 +22,8 @@ import (
 // which never heal, and for the epochs of a release that made no rows.
 
 // On a calm day a minute's rows reach its keepers within settlesIn of its end. After a start or a stop, more may come until settleFor.
-const settlesIn, settleFor = time.Minute, 2 * time.Minute
+// That is short of the promised two minutes by as much as a client's clock may be ahead of this node's.
+const settlesIn, settleFor = time.Minute, 2*time.Minute - 500*time.Millisecond
 
 // isClosed reports whether the rows of a settled part show that nothing more is due. A debt ends once it is too old to be paid.
 // But stand-ins for keepers that are out of reach lack rows in just the same way, so age says nothing of theirs.

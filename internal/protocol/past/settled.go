@@ -71,6 +71,8 @@ type piece struct {
 	live Figures
 	// stated has the counts of the minutes from that in which the node was told the fleet's size, if the piece began before.
 	stated *summary.Window
+	// isStep is set if it is a whole step of a history.
+	isStep bool
 }
 
 // sheet is the figures of some epochs, for the fleet and for each region by its id.
@@ -82,6 +84,8 @@ type sheet struct {
 	proof body.Proof
 	// oneSided is as in settle.Row.
 	oneSided bool
+	// regionsLack is set if the regions' rows have less than the fleet's.
+	regionsLack bool
 }
 
 func (c piece) sheet(ask WindowAsk) (sheet, error) {
@@ -101,7 +105,9 @@ func (c piece) sheet(ask WindowAsk) (sheet, error) {
 		kept.fleet.Owed = max(kept.fleet.Owed, c.owed)
 		return kept, nil
 	}
-	return c.liveSheet(ask).orMoreOf(kept, ask.ByRegion)
+	live := c.liveSheet(ask)
+	live.fleet.Debts, live.proof.Amended = kept.fleet.Debts, kept.proof.Amended
+	return live.orMoreOf(kept, ask.ByRegion)
 }
 
 // orMoreOf returns the sheet with each series of the other's in place of its own, in each region where that has more of it.
@@ -198,8 +204,9 @@ func (c piece) settledSheet(ask WindowAsk) (s sheet, err error) {
 			}
 		}
 	}
-	lost, match := fleet.Compare(maps.Values(regions), wanted)
-	s.proof.Lost, s.proof.Matched = s.proof.Lost+lost, s.proof.Matched && match
+	parts := fleet.Compare(maps.Values(regions), wanted)
+	s.proof.Lost, s.proof.Matched, s.proof.Hollow = s.proof.Lost+parts.Lost, s.proof.Matched && parts.Matched, s.proof.Hollow || parts.Hollow
+	s.regionsLack = parts.Lost > 0
 	return s.addedUp()
 }
 
@@ -238,8 +245,12 @@ func (p *Reader) addPieces(ask WindowAsk, pieces []piece, done func(Figures, err
 // surroundings are what the node itself knows of a window's epochs.
 type surroundings struct {
 	answers []Answer
+	// oldest is the first epoch that the node may have a live answer for.
+	oldest int64
 	// old is set if it is too late for any to grow.
 	old bool
+	// unsettled is the first epoch whose rows may still be on their way on a calm day.
+	unsettled int64
 	// These are as in Host.
 	reachesKeepers, isWithMost bool
 	// stated is the size of the fleet that the operator has given the node for the epochs from statedFrom on, or 0.
@@ -251,6 +262,7 @@ type surroundings struct {
 
 func (p *Reader) surroundingsOf(in recall.Span, names map[uint32]string) surroundings {
 	known := surroundings{answers: p.answers(in), old: p.isOld(in.Last), reachesKeepers: p.ReachesKeepers(), isWithMost: p.IsWithMost(), names: names}
+	known.oldest, known.unsettled = p.oldest(), p.Epochs.At(p.Now.Wall-settlesIn)
 	known.stated, known.statedFrom = p.Expect, p.statedFrom(known.answers)
 	return known
 }
@@ -264,14 +276,25 @@ func (p *Reader) namesFor(ask WindowAsk) map[uint32]string {
 
 func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, err error) {
 	var fleets []*summary.Window
+	var debts *summary.Debts
+	var amended int64
 	regions, names, open := map[uint32][]*summary.Window{}, map[uint32]string{}, ask.rising
 	for _, c := range pieces {
 		s, err := c.sheet(ask)
 		if err != nil {
 			return f, err
 		}
+		if c.essential && c.mayBeStandIns(s, known) {
+			return f, errOutOfReach
+		}
 		if c.settled && known.stated > 0 && c.Last >= known.statedFrom {
+			if c.isStep && c.First < known.statedFrom && s.fleet.MostExpected >= known.stated { // As in fetchStated
+				c.stated = new(summary.Window)
+			}
 			s.fleet = c.expecting(s.fleet, known.stated, c.First >= known.statedFrom && s.proof.Matched && s.proof.Lost == 0)
+		}
+		if amended += s.proof.Amended; s.fleet.Owed+int64(s.fleet.Lapses) > 0 || s.proof.Lacks > 0 && c.Last < known.unsettled { // Otherwise its rows are only on their way.
+			debts = debts.Union(s.fleet.Debts)
 		}
 		f.lostEpochs, f.lostRows = f.lostEpochs || c.live.lostEpochs, f.lostRows || s.proof.Lost > 0
 		fleets, open = append(fleets, s.fleet), open || c.open || c.settled && !s.isClosed(known) || !c.settled && s.fleet.Owed > 0
@@ -286,8 +309,9 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	f.Summaries, f.Window = fleet.Summaries(ident.Fleet), Window{
 		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, Partial: fleet.Partial+fleet.Missing > 0,
 		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
-		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open,
+		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open, WrittenOff: fleet.WrittenOff, Amended: amended,
 	}
+	f.await(debts, known.old)
 	f.takeRows(known.answers, fleet.Counted) // An answer that counts fewer nodes than the window has been healed since.
 	// An answer that has not healed may know of nodes that the keepers do not, or doubt that it has them all.
 	f.Partial = f.Partial || slices.ContainsFunc(known.answers, func(a Answer) bool {
@@ -342,7 +366,7 @@ func (f *Figures) addRegions(ask WindowAsk, fleet summary.Census, parts map[uint
 
 // ReadSteps reads the settled view of the minutes from from up to to, as a window for each step of so many minutes that has
 // any figures, oldest first. It calls done once. The ask's span is not used.
-// It fails if a step has no rows, and its keepers may be out of reach.
+// It fails if a step's rows may be only those of stand-ins.
 func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figures, error)) {
 	began := p.Now.Wall
 	p.fetchSettled(ask, from, to, step, func(rows fetched, err error) {
@@ -355,36 +379,40 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figu
 			c, minute := steps[row.Start], row.Start/60
 			if c.rows = append(c.rows, row); !c.settled {
 				c.part = part{Span: p.spanOf(minute, minute+step), settled: true}
+				c.isStep, c.essential = true, !p.isNew(c.First)
 				c.open, known[row.Start] = began < p.Epochs.Close(c.Last)+settleFor, p.surroundingsOf(c.Span, names)
 			}
 			steps[row.Start] = c
 		}
-		if p.hasGap(rows, from, to, step) && !p.ReachesKeepers() {
-			done(nil, settle.ErrUnreached)
-			return
-		}
-		var all []Figures
-		p.inTurn(rows.bytes(), func(next func()) {
-			p.Recall.Offload(func() { all, err = stepsOver(ask, steps, known) }, func() {
-				done(all, err)
-				next()
+		gaps := p.gaps(rows, from, to, step)
+		p.showsStandIns(gaps, from, to, func(doubted bool) {
+			if doubted || len(gaps) > 0 && !p.ReachesKeepers() {
+				done(nil, errOutOfReach)
+				return
+			}
+			var all []Figures
+			p.inTurn(rows.bytes(), func(next func()) {
+				p.Recall.Offload(func() { all, err = stepsOver(ask, steps, known) }, func() {
+					done(all, err)
+					next()
+				})
 			})
 		})
 	})
 }
 
-// hasGap reports whether the rows say nothing of whom some step counts, though it has had the time to settle.
-func (p *Reader) hasGap(rows fetched, from, to, step int64) bool {
+// gaps returns the steps that have had the time to settle, and whose rows say nothing of whom they count.
+func (p *Reader) gaps(rows fetched, from, to, step int64) (gaps []recall.Span) {
 	has := map[int64]bool{}
 	for _, row := range rows {
 		has[row.Start/60] = has[row.Start/60] || row.Level == settle.History && row.Slice == 0
 	}
 	for minute := from; minute < to; minute += step {
 		if in := p.spanOf(minute, minute+step); !has[minute] && in.First <= in.Last && !p.isUnsettled(in.First) {
-			return true
+			gaps = append(gaps, in)
 		}
 	}
-	return false
+	return gaps
 }
 
 func stepsOver(ask WindowAsk, steps map[int64]piece, known map[int64]surroundings) (all []Figures, err error) {

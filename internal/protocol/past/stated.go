@@ -10,7 +10,7 @@ import (
 
 // statedFrom returns the first epoch for which the node is known to have had its Expect.
 func (p *Reader) statedFrom(answers []Answer) int64 {
-	started := p.Epochs.At(p.Now.Wall - (p.Now.Mono - p.Started))
+	started := p.startEpoch()
 	if at := slices.IndexFunc(answers, func(a Answer) bool { return a.Stated == p.Expect }); at >= 0 {
 		return min(started, answers[at].Epoch)
 	}
@@ -18,24 +18,51 @@ func (p *Reader) statedFrom(answers []Answer) int64 {
 }
 
 // fetchStated sets a settled piece's stated, if it needs that and it can be had. It calls done once.
+//
+// Rows do not keep their epochs apart. So if the fleet came to have that size in the minute or the hour in which it was stated,
+// nodes are owed only from the next.
 func (p *Reader) fetchStated(ask WindowAsk, c *piece, done func()) {
-	from := c.from
-	if p.Expect > 0 && c.rows != nil {
-		if from = p.Epochs.MinuteOf(p.statedFrom(p.answers(ask.Span))); from < p.FirstMinute() {
-			from -= from % 60
-		}
-	}
-	if from <= c.from || from >= c.to {
+	if p.Expect == 0 || c.rows == nil {
 		done()
 		return
 	}
-	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * from, To: 60 * c.to, Metrics: noMetric}, func(rows []settle.Row, err error) {
-		if in := p.spanOf(from, c.to); err == nil && len(rows) > 0 {
-			if b, err := body.Read(rows[0], in.First, in.Last); err == nil && b.CountsNodes() {
-				c.stated, _ = body.Slices{b}.Window(in.First, in.Last, nil)
+	from := p.Epochs.MinuteOf(p.statedFrom(p.answers(ask.Span)))
+	next := from + 1
+	if from < p.FirstMinute() {
+		from -= from % 60
+		next = from + 60
+	}
+	if from < c.from || from >= c.to {
+		done()
+		return
+	}
+	p.fetchCounts(from, min(next, c.to), func(first *summary.Window) {
+		if first != nil && first.MostExpected >= p.Expect {
+			if from = next; from >= c.to {
+				c.stated = new(summary.Window)
 			}
 		}
-		done()
+		if from == c.from || from >= c.to {
+			done()
+			return
+		}
+		p.fetchCounts(from, c.to, func(counts *summary.Window) {
+			c.stated = counts
+			done()
+		})
+	})
+}
+
+// fetchCounts gives done whom the keepers count in some minutes, or nil if that is nobody or cannot be had.
+func (p *Reader) fetchCounts(from, to int64, done func(*summary.Window)) {
+	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * from, To: 60 * to, Metrics: noMetric}, func(rows []settle.Row, err error) {
+		var counts *summary.Window
+		if in := p.spanOf(from, to); err == nil && len(rows) > 0 {
+			if b, err := body.Read(rows[0], in.First, in.Last); err == nil && b.CountsNodes() {
+				counts, _ = body.Slices{b}.Window(in.First, in.Last, nil)
+			}
+		}
+		done(counts)
 	})
 }
 

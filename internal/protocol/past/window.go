@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/recall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/series"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
@@ -32,6 +33,8 @@ type WindowAsk struct {
 	Exact bool
 	// rising is what isRising said as the read began.
 	rising bool
+	// doubted is as in part.
+	doubted bool
 }
 
 // Window says whom a window's figures count.
@@ -46,6 +49,13 @@ type Window struct {
 	MostExpected int
 	// Owed is how many node-epochs of its whole minutes are expected, and have not come.
 	Owed int64
+	// Debts are whom it waits for, as far as rows show that, and WaitingFor the names of the first few once the node has found them.
+	Debts      *summary.Debts
+	WaitingFor []roster.Identity
+	// WrittenOff is how many nodes were given up without having delivered it.
+	WrittenOff int
+	// Amended is as in body.Proof.
+	Amended int64
 	// Open is set while a later read may have more.
 	Open bool
 	// lapses is set if a node aged out in it, and still owes.
@@ -91,6 +101,8 @@ type part struct {
 	from, to int64
 	// compared is set if they come from live answers, but for the series of which their rows have more, as after a dated write.
 	compared bool
+	// essential is set if no live answers can make up for its rows, and doubted if the keepers that replied lack rows that they must have.
+	essential, doubted bool
 	// lead is how many epochs of the first of them are left to the part before.
 	lead int
 	// owed is what the live answers of its whole minutes lack, and open whether they may yet settle to more.
@@ -190,23 +202,61 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 			p.fallBack(ask, err, done)
 			return
 		}
-		parts, settled := p.plan(ask, from, known, to, minutes), p.plan(ask, from, to, to, nil)
-		p.readParts(ask, parts, "", func(f Figures, err error) {
-			if f.lostRows && !f.lostEpochs && err == nil && len(p.answers(p.spanOf(known, to))) > 0 {
-				p.readAgain(ask, p.planCompared(ask, from, known, to), f, done)
-				return
+		var gaps []recall.Span
+		if p.isBeyondAnswers(from) { // Otherwise the node's own answers make up for them.
+			gaps = p.gaps(rows, known, to, 1)
+		}
+		p.showsStandIns(gaps, known, to, func(doubted bool) {
+			ask.doubted = doubted
+			p.readSurveyed(ask, from, known, to, minutes, p.orByTheHour(ask, from, known, to, minutes, done))
+		})
+	})
+}
+
+// orByTheHour wraps done for a window that spans the hour in which the node's answers begin. If those stand in for evicted minutes,
+// the hour's earlier minutes are in no part of it. So it is read again with that hour's own row, which may itself be short, and the larger is given.
+func (p *Reader) orByTheHour(ask WindowAsk, from, known, to int64, minutes map[int64]*body.Body, done func(Figures, error)) func(Figures, error) {
+	start := known - known%60
+	end, isSplit := start+60, false
+	for minute := known; from <= start && end <= to && minute < end && !isSplit; minute++ {
+		in := p.spanOf(minute, minute+1)
+		isSplit = minutes[minute] == nil && !p.isUnsettled(in.Last) && len(p.answers(in)) > 0
+	}
+	if !isSplit {
+		return done
+	}
+	return func(first Figures, err error) {
+		if err != nil {
+			done(first, err)
+			return
+		}
+		p.readParts(ask, p.plan(ask, from, end, to, minutes), "", func(second Figures, err error) {
+			if err == nil && first.hasMoreThan(second) {
+				second = first
 			}
-			if !f.lostEpochs || slices.EqualFunc(parts, settled, func(a, b part) bool { return a.Span == b.Span && a.settled == b.settled }) {
-				done(f, err)
-				return
+			done(second, err)
+		})
+	}
+}
+
+// readSurveyed is the rest of survey, given the keepers' rows of the minutes from known on.
+func (p *Reader) readSurveyed(ask WindowAsk, from, known, to int64, minutes map[int64]*body.Body, done func(Figures, error)) {
+	parts, settled := p.plan(ask, from, known, to, minutes), p.plan(ask, from, to, to, nil)
+	p.readParts(ask, parts, "", func(f Figures, err error) {
+		if f.lostRows && !f.lostEpochs && err == nil && len(p.answers(p.spanOf(known, to))) > 0 {
+			p.readAgain(ask, p.planCompared(ask, from, known, to), f, done)
+			return
+		}
+		if !f.lostEpochs || slices.EqualFunc(parts, settled, func(a, b part) bool { return a.Span == b.Span && a.settled == b.settled }) {
+			done(f, err)
+			return
+		}
+		// The figures behind the node's own answers are out of reach, so the keepers may have more after all.
+		p.readParts(ask, settled, "", func(kept Figures, failure error) {
+			if kept.Open = true; failure == nil && (err != nil || kept.MissingEpochs < f.MissingEpochs) {
+				f, err = kept, nil
 			}
-			// The figures behind the node's own answers are out of reach, so the keepers may have more after all.
-			p.readParts(ask, settled, "", func(kept Figures, failure error) {
-				if kept.Open = true; failure == nil && (err != nil || kept.MissingEpochs < f.MissingEpochs) {
-					f, err = kept, nil
-				}
-				done(f, err)
-			})
+			done(f, err)
 		})
 	})
 }
@@ -244,9 +294,13 @@ func (f Figures) hasMoreThan(other Figures) bool {
 	return exceeds(f, other) && !exceeds(other, f)
 }
 
-// fallBack reads a window from the node's own answers alone. It is owed however new it is.
+// fallBack reads a window from the node's own answers alone, if they reach back so far. It is owed however new it is.
 func (p *Reader) fallBack(ask WindowAsk, why error, done func(Figures, error)) {
 	from, to := p.wholeMinutes(ask.Span)
+	if p.isBeyondAnswers(from) {
+		done(Figures{}, why)
+		return
+	}
 	whole := part{Span: ask.Span, open: true, owed: max(p.owedBy(p.spanOf(from, to)), 1)}
 	p.readParts(ask, []part{whole}, why.Error(), func(f Figures, err error) {
 		if errors.Is(err, errNoEpoch) {
@@ -286,7 +340,7 @@ func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*b
 		}
 	}
 	add(part{Span: recall.Span{First: ask.First, Last: p.spanOf(from, from).Last}})
-	add(part{Span: p.spanOf(from, known), settled: true, from: from, to: known})
+	add(part{Span: p.spanOf(from, known), settled: true, from: from, to: known, essential: p.isBeyondAnswers(from), doubted: ask.doubted})
 	for minute := known; minute < to; minute++ {
 		next := part{Span: p.spanOf(minute, minute+1), from: minute, to: minute + 1}
 		answers := p.answers(next.Span)

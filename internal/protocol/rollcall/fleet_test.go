@@ -117,6 +117,7 @@ func (f *fleet) start(index, address int) *process {
 	}
 	h.Link = link.New(self, h.Boot, epochLength, &f.now, (*owner)(p))
 	h.Roster = roster.New(roster.Host{Region: h.Region, Epochs: testEpochs, Now: &f.now, Link: h.Link, Contacts: h.Contacts})
+	h.Introduce = func(func(ident.ID) float64) ([]link.Peer, time.Duration) { return nil, clock.Never } // All know of all.
 	for _, t := range f.totals {
 		h.Roster.Raise(t)
 	}

@@ -76,7 +76,9 @@ func (r *round) stepRumours() {
 		return
 	}
 	changed := len(r.versions) > 1 || r.total.earlier != nil || r.rank.lost
-	if u.left > 0 && u.told != r.rank && changed {
+	// At the next close, each node that may lack a revision tests its parents itself. In that crowd a queue looks like a break.
+	checked := r.later() != nil && r.heldAt < r.later().Close
+	if u.left > 0 && u.told != r.rank && changed && !checked {
 		u.left, u.told = u.left-1, r.rank
 		r.show(r.siblings())
 	}

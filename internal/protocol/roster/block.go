@@ -151,7 +151,7 @@ func (b *block) age(epoch int64, limit int32, blind bool, news func(e *entry)) {
 func (b *block) doubtStops(epoch int64) {
 	for i, s := range b.standings(epoch) {
 		if s == hasStopped {
-			b.entries[i].state, b.entries[i].missed = up, 0
+			b.entries[i].state, b.entries[i].missed, b.entries[i].stop = up, 0, stop{}
 		}
 	}
 	b.changes++
@@ -198,7 +198,7 @@ func (b *block) forget(epoch int64, keep int, isAbsent bool, news func(e *entry)
 	}
 	for _, e := range absent[:max(len(absent)-spare, 0)] {
 		if e.state == stopped && !all {
-			e.bury(departed, b.closeOf(epoch))
+			b.forgetStop(e, epoch)
 		} else {
 			*e = e.join(b.forgotten(e.key, epoch))
 			e.bury(gone, b.closeOf(epoch))
@@ -223,6 +223,9 @@ func (b *block) isExpired(e *entry, epoch int64) bool {
 
 func (b *block) expired(epoch int64) (n int) {
 	for i := range b.entries {
+		if b.entries[i].isAwaitedStop() { // It holds the horizon back.
+			return 0
+		}
 		n += oneIf(b.isExpired(&b.entries[i], epoch))
 	}
 	return n
@@ -233,7 +236,7 @@ func (b *block) expire(epoch int64) {
 	crowded := len(b.entries) > maxEntries*7/8
 	last, bound := time.Duration(0), clock.Never
 	for i := range b.entries {
-		if e := &b.entries[i]; b.isExpired(e, epoch) || crowded && e.isTombstone() && e.until < b.closeOf(epoch-StopEpochs) {
+		if e := &b.entries[i]; b.isExpired(e, epoch) && b.isPaidOff(e, epoch) || crowded && e.isTombstone() && e.until < b.closeOf(epoch-StopEpochs) {
 			last = max(last, e.stamp+time.Millisecond)
 		} else {
 			bound = min(bound, e.stamp)
@@ -264,12 +267,12 @@ func (b *block) undate(after time.Duration) {
 
 func (e *entry) undate(after, oldest time.Duration) (changed bool) {
 	if e.label != nil && max(e.label.Started, e.label.Said) > after {
-		e.label, changed = &Label{e.label.Name, e.label.Release, time.Millisecond, time.Millisecond}, true
+		e.label, changed = &Label{e.label.Name, e.label.Release, time.Millisecond, time.Millisecond, e.label.Ephemeral}, true
 	}
-	if max(e.rest.from, e.rest.to) > after {
-		e.rest = rest{}
+	if max(e.rest.from, e.rest.to, e.uncovered) > after {
+		e.rest, e.uncovered = rest{}, 0
 	}
-	for _, t := range []*time.Duration{&e.stamp, &e.until, &e.since, &e.counted, &e.missedFrom} {
+	for _, t := range []*time.Duration{&e.stamp, &e.until, &e.since, &e.counted, &e.missedFrom, &e.stop.released} {
 		if *t > after {
 			*t, changed = max(oldest, time.Millisecond), true
 		}

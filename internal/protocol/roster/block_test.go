@@ -16,7 +16,7 @@ import (
 
 var testEpochs = clock.Epochs{Length: 10 * time.Second}
 
-var testLabels = []*Label{nil, {"a", "v1", time.Second, time.Minute}, {"a", "v2", time.Second, time.Minute}, {"a", "v1", 2 * time.Second, time.Minute}, {"a", "v1", time.Second, time.Hour}}
+var testLabels = []*Label{nil, {"a", "v1", time.Second, time.Minute, false}, {"a", "v2", time.Second, time.Minute, false}, {"a", "v1", 2 * time.Second, time.Minute, false}, {"a", "v1", time.Second, time.Hour, false}}
 
 // anyEntry draws from few values, so that ties are common.
 func anyEntry(random *rand.Rand, keys int) entry {
@@ -121,6 +121,7 @@ func (s *story) pass(epochs int, nodes string) *story {
 			s.put(e, 0)
 		}
 		s.age(s.epoch, 10, false, func(*entry) {})
+		s.ageStops(s.epoch, 10, func(*entry) {})
 		s.expire(s.epoch)
 		s.epoch++
 	}

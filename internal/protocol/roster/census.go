@@ -26,6 +26,7 @@ type round struct {
 	// hasMajority is set once a total is a majority's, and newsThen is what Roster.news was at the first total.
 	hasTotal, hasMajority bool
 	newsThen              int
+	strays                strays
 
 	// The rest is for wide fleets. Fleet and floors are as they were before the epoch's first total.
 	fleet     floor
@@ -224,6 +225,7 @@ func (r *Roster) Census(epoch int64, heard []total.Region, rolls roll.Book) []to
 
 func (r *Roster) census(epoch int64, heard []total.Region, rolls roll.Book, earlier revised) []total.Count {
 	r.sight(epoch, rolls, false)
+	r.countStrays(epoch, heard)
 	floors := Floors{list: r.floorsFor(r.round(epoch), heard)}
 	floors.index()
 	sums := map[uint32]reported{}
@@ -418,7 +420,7 @@ func (r *Roster) Raise(t *total.Total) {
 		f := r.named(c.Name)
 		// A fall that lowers nothing is an order which has not reached the region.
 		if c.Name == r.host.Region && c.Falls > f.Falls && c.Expected >= f.Expected && f.Expected > 0 && !r.IsWide() {
-			r.verify(true, wantsReply)
+			r.verify(true)
 		}
 		f = r.raise(f, c, total.RowIn(v.rows, c.Name), v, isMajority)
 		knowsMore = knowsMore || min(c.Expected, summary.MaxNodes) > f.Expected && c.Falls >= f.Falls && !r.IsWide()
@@ -442,7 +444,7 @@ func (r *Roster) Raise(t *total.Total) {
 	if !o.hasTotal {
 		o.hasTotal, o.newsThen = true, r.news
 		if knowsMore {
-			r.Verify(false)
+			r.Verify()
 		}
 	}
 }

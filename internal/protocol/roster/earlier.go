@@ -13,6 +13,8 @@ type Earlier struct {
 	// Exists is set if one ran before this one. Ran is the last epoch in which it is known to have, which may be too early.
 	Exists bool
 	Ran    int64
+	// Born is the first epoch in which the name is known.
+	Born int64
 	// Ended is the last epoch in which the name stopped, left or was forgotten. IsNext is set if none has been seen between that and this one.
 	Ended  int64
 	IsNext bool
@@ -29,10 +31,10 @@ func (r *Roster) Earlier(started time.Duration) (was Earlier) {
 		return was
 	}
 	own.rest = own.rest.join(r.home.restOf(&own))
-	started = cmp.Or(started, r.host.Label.Started)
+	started = cmp.Or(started, r.started())
 	first := r.home.firstEpoch(&own)
 	mayBeThis := own.since == r.closeOf(first-1)+satOut && first >= r.host.Epochs.FirstInFlight(started)
-	was.Exists = first < r.host.Epochs.At(started) && !mayBeThis
+	was.Born, was.Exists = first, first < r.host.Epochs.At(started) && !mayBeThis
 	if was.Exists && own.since > 0 && own.basis != firstIdle { // Any other may be of 25870f5, which has no rows to deliver.
 		was.Ran = r.home.epochOf(own.since + 1)
 	}

@@ -47,6 +47,8 @@ type Label struct {
 	Name, Release string
 	// Said is when the process last gave the label. The latest wins, so a process outlasts any other of its name.
 	Started, Said time.Duration
+	// Ephemeral is set if its disk goes with it.
+	Ephemeral bool
 }
 
 func (l *Label) compare(other *Label) int {
@@ -80,12 +82,21 @@ type entry struct {
 	// since is the opening of the first epoch in which the node was known, and counted the close of the last that counted it.
 	since, counted time.Duration
 	rest           rest
+	// stop is set only if the node has stopped or departed.
+	stop stop
+	// uncovered is the opening of the first epoch in which a process that has ended had not covered the vacant ids around it, or zero.
+	uncovered time.Duration
 	// due is the last epoch whose totals are to carry the entry as news. It is not shared.
 	due int64
 }
 
 // join is the roster's one rule. It is commutative, associative and idempotent.
 func (e entry) join(other entry) entry {
+	if e.stamp == other.stamp {
+		e.stop = e.stop.join(other.stop)
+	} else if e.stamp < other.stamp {
+		e.stop = other.stop
+	}
 	switch cmp.Or(cmp.Compare(e.stamp, other.stamp), cmp.Compare(e.state, other.state)) {
 	case -1:
 		e.stamp, e.state, e.missed, e.until = other.stamp, other.state, other.missed, other.until
@@ -99,10 +110,21 @@ func (e entry) join(other entry) entry {
 		e.since, e.basis = other.since, other.basis
 	}
 	e.counted = max(e.counted, other.counted)
+	e.uncovered = earliest(e.uncoveredIfRecent(e.uncovered), e.uncoveredIfRecent(other.uncovered))
 	return e
 }
 
+// uncoveredIfRecent drops a time that lies too far before the stamp for any copy to know who ran then.
+func (e *entry) uncoveredIfRecent(t time.Duration) time.Duration {
+	return t * time.Duration(oneIf(t+time.Hour > e.stamp))
+}
+
+// earliest returns the lower of two times, of which zero stands for none.
+func earliest(a, b time.Duration) time.Duration { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
 func (e *entry) isTombstone() bool { return e.state > stopped }
+
+func (e *entry) hasStopped() bool { return e.state == stopped || e.state == departed }
 
 func (e *entry) isSilent() bool { return e.state == up && e.missed > 0 }
 
@@ -127,6 +149,9 @@ func (e *entry) hash(d detail) uint64 {
 	if d&withSilence != 0 && e.state == stopped {
 		stamp += uint64(min(e.missed, stopMisses))
 	}
+	if e.state == departed && !e.stop.ephemeral && e.stop.released > 0 {
+		stamp++
+	}
 	if d&withLabels != 0 && e.label != nil {
 		more = uint64(e.label.Started)
 	}
@@ -149,13 +174,29 @@ func readTime(r *wire.Reader, from time.Duration) time.Duration {
 	return from + time.Duration(ms)*time.Millisecond
 }
 
-// append appends the entry after its length. The label may be left out. e10c37fd reads nothing after it.
+// The flags above the state in an entry's byte. Releases that awaited no stop saved none.
+const (
+	hasStopBit = 1 << (iota + 4)
+	ephemeralStopBit
+	ephemeralLabelBit
+	uncoveredBit
+)
+
+// append appends the entry after its length. The label may be left out.
 func (e *entry) append(b []byte, labelled bool) []byte {
 	item := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(e.key))
-	item = wire.AppendInt(appendTime(append(item, byte(e.state)), e.stamp, 0), int(e.missed)<<2|int(e.basis))
+	flags := oneIf(e.hasStopped())*(hasStopBit|ephemeralStopBit*oneIf(e.stop.ephemeral)) | ephemeralLabelBit*oneIf(e.label != nil && e.label.Ephemeral)
+	flags |= uncoveredBit * oneIf(e.uncovered > 0)
+	item = wire.AppendInt(appendTime(append(item, byte(e.state)|byte(flags)), e.stamp, 0), int(e.missed)<<2|int(e.basis))
 	item = appendTime(appendTime(item, e.since, e.stamp), e.counted, e.stamp)
 	if e.isTombstone() {
 		item = appendTime(item, e.until, e.stamp)
+	}
+	if e.hasStopped() {
+		item = appendTime(item, e.stop.released, 0)
+	}
+	if e.uncovered > 0 {
+		item = appendTime(item, e.uncovered, e.stamp)
 	}
 	if labelled && e.label != nil {
 		item = appendTime(wire.AppendBytes(wire.AppendBytes(item, e.label.Name), e.label.Release), e.label.Started, e.stamp)
@@ -176,7 +217,8 @@ func (e *entry) append(b []byte, labelled bool) []byte {
 func readEntries(list *wire.Reader) (entries []entry) {
 	for range list.Int(min(maxEntries, list.Len())) {
 		r := wire.NewReader(list.Bytes(list.Len()))
-		e := entry{key: roll.KeyOf(ident.ID{Node: r.Uint64()}, true), state: state(r.Byte()), stamp: readTime(r, 0)}
+		key, flags := roll.KeyOf(ident.ID{Node: r.Uint64()}, true), r.Byte()
+		e := entry{key: key, state: state(flags % hasStopBit), stamp: readTime(r, 0)}
 		if e.state > left {
 			continue
 		}
@@ -185,8 +227,16 @@ func readEntries(list *wire.Reader) (entries []entry) {
 		if e.isTombstone() {
 			e.until = readTime(r, e.stamp)
 		}
+		if flags&hasStopBit != 0 {
+			e.stop = stop{ephemeral: flags&ephemeralStopBit != 0, released: readTime(r, 0)}
+		} else if e.hasStopped() {
+			e.stop = stop{ephemeral: true, released: e.stamp}
+		}
+		if flags&uncoveredBit != 0 {
+			e.uncovered = readTime(r, e.stamp)
+		}
 		if name := string(r.Bytes(ident.MaxName)); name != "" {
-			e.label = &Label{Name: name, Release: string(r.Bytes(MaxRelease)), Started: readTime(r, e.stamp)}
+			e.label = &Label{Name: name, Ephemeral: flags&ephemeralLabelBit != 0, Release: string(r.Bytes(MaxRelease)), Started: readTime(r, e.stamp)}
 			e.label.Said = readTime(r, e.label.Started)
 		}
 		if e.isSilent() && r.Len() > 0 {

@@ -184,8 +184,9 @@ func (r *Roster) stepExchanges() time.Duration {
 	if at = max(at, x.next); at > r.now() && x.teacher == nil {
 		return at
 	}
-	// An overloaded node has usually missed nothing but time.
-	if x.next = r.now() + min(compareAfter<<min(x.tries, 6), 2*r.host.Epochs.Length); r.host.Link.Strained() && r.hasAllNames(r.home) {
+	// An overloaded node has usually missed nothing but time. But a new one's named writes wait for an exchange, so it has a few tries.
+	canWait := r.own.hadEarlierNames || x.tries >= 3
+	if x.next = r.now() + min(compareAfter<<min(x.tries, 6), 2*r.host.Epochs.Length); r.host.Link.Strained() && r.hasAllNames(r.home) && canWait {
 		x.next = r.now() + r.host.Epochs.Length
 		if x.tries++; x.tries%4 != 0 {
 			return x.next

@@ -96,11 +96,13 @@ type question struct {
 	absentOnly bool
 	// mayPass lets a keeper that lacks the roll pass the question on to a guest.
 	mayPass bool
+	// labelOnly asks any holder for the label of the node that has the prefix, and the name of its region.
+	labelOnly bool
 }
 
 func (q question) append(b []byte) []byte {
 	b = q.block.Append(wire.AppendInt(b, int(q.id)))
-	for _, n := range []int{int(q.epoch), q.counted, q.fleet, oneIf(q.absentOnly) | oneIf(q.mayPass)<<1} {
+	for _, n := range []int{int(q.epoch), q.counted, q.fleet, oneIf(q.absentOnly) | oneIf(q.mayPass)<<1 | oneIf(q.labelOnly)<<2} {
 		b = wire.AppendInt(b, n)
 	}
 	return b
@@ -110,7 +112,7 @@ func readQuestion(in *wire.Reader) question {
 	const most = summary.MaxNodes
 	q := question{id: in.Uvarint(), block: ident.ReadPrefix(in), epoch: int64(in.Int(1 << 32)), counted: in.Int(most), fleet: in.Int(most)}
 	flags := in.Uvarint()
-	q.absentOnly, q.mayPass = flags&1 != 0, flags&2 != 0
+	q.absentOnly, q.mayPass, q.labelOnly = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	return q
 }
 
@@ -121,6 +123,8 @@ type account struct {
 	proven bool
 	// known is its copy's.
 	known int
+	// region is set only for a question that is labelOnly.
+	region string
 }
 
 // rollFor returns who is in a total from a copy's block, if this node can tell.
@@ -195,6 +199,8 @@ func (r *Roster) answer(asker link.Peer, body []byte) {
 	switch {
 	case in.Err() != nil:
 		return
+	case q.labelOnly:
+		a = r.labelOf(q.block)
 	case q.block.Depth() != ident.LeafDepth:
 		a = r.account(q)
 		if h := r.copyOf(q.block); q.mayPass && !a.proven && h != nil && h.guest != (link.Peer{}) {
@@ -218,14 +224,14 @@ func (r *Roster) answer(asker link.Peer, body []byte) {
 	for i, f := range a.findings {
 		entries[i], why[i] = f.entry, byte(f.cause)
 	}
-	r.send(asker, link.KindList, appendEntries(wire.AppendBytes(b, why), entries, true))
+	r.send(asker, link.KindList, wire.AppendBytes(appendEntries(wire.AppendBytes(b, why), entries, true), a.region))
 }
 
 func (r *Roster) handleList(body []byte) error {
 	in := wire.NewReader(body)
 	id, a := in.Uvarint(), account{proven: in.Uvarint()&1 != 0, known: in.Int(summary.MaxNodes)}
 	why, entries := in.Bytes(maxEntries), readEntries(in)
-	if in.Err() != nil || len(why) != len(entries) {
+	if a.region = string(in.Bytes(ident.MaxName)); in.Err() != nil || len(why) != len(entries) {
 		return wire.ErrMalformed
 	}
 	for i, e := range entries {

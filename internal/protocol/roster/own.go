@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -30,12 +31,12 @@ type Self struct {
 	// Ends is set once it takes no more readings. Last is then its last epoch, and ForGood is set if it leaves.
 	Ends, ForGood bool
 	Last          int64
+	// Uncovered is the first epoch whose vacant ids it has yet to cover, or zero.
+	Uncovered int64
 	// Clones is how many other processes of its name are running.
 	Clones int
 	// Outlived is set if an older one runs, so that the name does not end with this process.
 	Outlived bool
-	// Withholds is set while the fleet must not be told that it ends.
-	Withholds bool
 }
 
 // own is what the process has said of itself.
@@ -48,6 +49,8 @@ type own struct {
 	hadEarlierNames bool
 	// born is when it started, and renewAt when it next tells its steward.
 	born, renewAt time.Duration
+	// firstStarted is the earliest start that it has announced, by any clock that it has had, or zero.
+	firstStarted time.Duration
 	// end is the entry that says that it has ended.
 	end entry
 }
@@ -70,7 +73,13 @@ func (r *Roster) redate() {
 // upNow returns the entry that says that this process is the one running.
 func (r *Roster) upNow() entry {
 	r.redate()
+	r.own.firstStarted = r.started()
 	return r.ownEntry(up, millis(r.host.Now.Wall))
+}
+
+// started returns the time from which the name's entry may be of this process. It keeps the lowest date, even that of a wrong clock.
+func (r *Roster) started() time.Duration {
+	return min(r.host.Label.Started, cmp.Or(r.own.firstStarted, clock.Never))
 }
 
 // stepOwn keeps the process's own entry true.
@@ -83,9 +92,7 @@ func (r *Roster) stepOwn(s Self) time.Duration {
 		return clock.Never
 	}
 	if s.Ends {
-		if !s.Withholds {
-			r.announceEnd()
-		}
+		r.announceEnd()
 		return clock.Never
 	}
 	if r.IsWide() && !r.isPlaced {
@@ -124,6 +131,9 @@ func (r *Roster) announceEnd() {
 	}
 	if o.end = r.ownEntry(stopped, stamp); o.ForGood {
 		o.end.bury(left, closed)
+	}
+	if o.end.stop.ephemeral = r.host.Label.Ephemeral; o.Uncovered > 0 {
+		o.end.uncovered = max(r.closeOf(o.Uncovered-1), stamp-time.Hour+time.Minute)
 	}
 	if held, _ := r.home.get(o.end.key); o.First > o.Last {
 		o.end.counted = held.counted
@@ -182,8 +192,8 @@ func (r *Roster) Heard(from link.Sender) {
 			continue
 		}
 		e, _ := h.get(roll.KeyOf(from.ID, true))
-		if (e.state == stopped || e.state == departed) && from.Sent > h.closeOf(h.epochOf(e.stamp))+longestStop {
-			e.state, e.stamp, e.missed, e.until = up, millis(from.Sent), 0, 0
+		if e.hasStopped() && from.Sent > h.closeOf(h.epochOf(e.stamp))+longestStop {
+			e.state, e.stamp, e.missed, e.until, e.stop = up, millis(from.Sent), 0, 0, stop{}
 			r.learn(h, []entry{e}, r.closed+1)
 		}
 	}
@@ -222,8 +232,8 @@ func (r *Roster) Adopted(head summary.Head) {
 func (r *Roster) ForgetNode(m Member, epoch int64) {
 	switch h, e := r.copyFor(r.blockOf(m.ID), true), m.entry; {
 	case h == nil:
-	case e.state == stopped || e.state == departed:
-		e.bury(departed, h.closeOf(epoch))
+	case e.hasStopped():
+		h.forgetStop(&e, epoch)
 		r.announce(h, e)
 	default:
 		r.announce(h, h.forgotten(e.key, epoch))

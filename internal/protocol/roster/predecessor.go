@@ -8,16 +8,16 @@ import (
 // foundWithin is how long the rest of a fleet may take to find seeds that have come back on empty disks. Until then those look like a new fleet.
 const foundWithin = 5 * time.Second
 
-// rollsTake is how long after a close a process may start, and still be in that epoch's roll.
-const rollsTake = time.Second
+// RollsTake is how long after a close a process may start, and still be in that epoch's roll.
+const RollsTake = time.Second
 
 // Predecessor returns the last epoch that is known to count an earlier process of this node's name, or zero if none is known.
 // It is sure once the roster has the names from before this process. Once this process has been counted, it knows only the first such epoch.
 func (r *Roster) Predecessor() (counted int64, sure bool) {
 	own, found := r.home.get(r.ownKey())
-	started := r.host.Epochs.At(r.host.Label.Started)
+	started := r.host.Epochs.At(r.started())
 	isOlder := func(e entry) bool { return e.since < r.closeOf(started-1) }
-	isJustAfterClose := r.host.Label.Started < r.closeOf(started-1)+min(rollsTake, r.host.Epochs.Length/2)
+	isJustAfterClose := r.started() < r.closeOf(started-1)+min(RollsTake, r.host.Epochs.Length/2)
 	hasRun := own.rest.join(r.home.restOf(&own)).from > 0 || own.counted > 0 && own.counted <= r.closeOf(started)
 	if found && isOlder(own) && (hasRun || !isJustAfterClose || !r.beganBySittingOut(own, started-1)) {
 		if counted = r.home.epochOf(own.since + 1); own.counted <= r.closeOf(started) {

@@ -17,7 +17,7 @@ import (
 // A rider ends each of the headline's offers and totals. So news goes up to the top of its block and down
 // to all of it in one epoch, and in no datagram of its own.
 //
-//	flags   digest of the floors   digest of the blocks   reports   entries by block   floors   lines
+//	flags   digest of the floors   digest of the blocks   reports   entries by block   floors   lines   strays
 const (
 	hasFloorsDigest = 1 << iota
 	hasBlocksDigest
@@ -27,6 +27,9 @@ const (
 	hasFloors
 	hasLines
 	isSpanned
+	// An offer may end with a sample of strays, and a total with their count.
+	hasStrays
+	hasStrayCount
 	// maxRiding bounds the bytes of entries, which must not hold a total up. Digests then show that there are more.
 	maxRiding = 3000
 )
@@ -67,8 +70,16 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 	reports = slices.DeleteFunc(reports, func(o report) bool {
 		return sameChildren && o.block.Depth() > ident.RegionDepth && r.copyOf(o.block) == nil || !told.add(o)
 	})
-	entries, isWide := r.dueFor(to, r.isRejoining(to, epoch)), r.round(epoch).floors != nil
-	b = wire.AppendInt(b, hasFloorsDigest|hasReports|hasEntries*oneIf(entries != nil)|hasFloors*oneIf(isWide)|isSpanned*oneIf(r.spanned == epoch-1 && r.span.regions == 2*reach))
+	// Until a majority's total comes, each offer would take several datagrams to repeat the same entries.
+	isWanted := everyEntry
+	if r.isSparing() {
+		offered := rolls.Of(r.self.Region).Nodes()
+		isWanted = func(e *entry) bool { return e.state != up || offered.Has(e.key) }
+	}
+	entries, isWide := r.dueFor(to, r.isRejoining(to, epoch), isWanted), r.round(epoch).floors != nil
+	strays := r.straysOf(epoch)
+	tellsStrays := len(strays.hashes) > 0 || strays.limit != 0
+	b = wire.AppendInt(b, hasStrays*oneIf(tellsStrays)|hasFloorsDigest|hasReports|hasEntries*oneIf(entries != nil)|hasFloors*oneIf(isWide)|isSpanned*oneIf(r.spanned == epoch-1 && r.span.regions == 2*reach))
 	b = wire.AppendInt(binary.BigEndian.AppendUint32(b, r.digest), len(reports))
 	var item []byte
 	for _, o := range reports {
@@ -80,10 +91,13 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 		for _, n := range numbers[1:] {
 			item = wire.AppendInt(item, *n)
 		}
-		b = wire.AppendBytes(b, bytes.TrimRight(item, "\x00"))
+		b = wire.AppendBytes(b, bytes.TrimRight(wire.AppendBytes(item, string(o.turnover)), "\x00"))
 	}
 	if b = append(b, entries...); isWide {
 		b = r.appendReported(b, r.round(epoch), reports, rolls)
+	}
+	if tellsStrays {
+		b = strays.append(b)
 	}
 	return b
 }
@@ -91,16 +105,24 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 // AppendTotal appends the rider of a total, or of a revision of one that the peer has.
 func (r *Roster) AppendTotal(b []byte, to ident.ID, epoch int64, revises, sameChildren bool) []byte {
 	lines := r.linesFor(r.round(epoch), to, revises, sameChildren)
-	if !r.shares(r.home, to) || r.sum == 0 || revises && r.news == r.round(epoch).newsThen {
-		if lines == nil {
-			return b
-		}
-		return append(wire.AppendInt(b, hasLines), lines...)
+	flags, fields := hasLines*oneIf(lines != nil), lines
+	if r.shares(r.home, to) && r.sum > 0 && (!revises || r.news != r.round(epoch).newsThen && !r.isSparing()) {
+		entries := r.dueFor(to, false, everyEntry)
+		flags |= hasBlocksDigest | hasEntries*oneIf(entries != nil)
+		fields = slices.Concat(binary.BigEndian.AppendUint32(nil, r.blocksDigest(epoch)), entries, lines)
 	}
-	entries := r.dueFor(to, false)
-	b = wire.AppendInt(b, hasBlocksDigest|hasEntries*oneIf(entries != nil)|hasLines*oneIf(lines != nil))
-	return slices.Concat(binary.BigEndian.AppendUint32(b, r.blocksDigest(epoch)), entries, lines)
+	if s := &r.round(epoch).strays; s.count > 0 {
+		flags, fields = flags|hasStrayCount, wire.AppendInt(wire.AppendInt(slices.Clip(fields), s.count), s.present)
+	}
+	if flags == 0 {
+		return b
+	}
+	return append(wire.AppendInt(b, flags), fields...)
 }
+
+// isSparing reports whether the host is starved, and the roster is long. An offer then has only the entries of its own nodes and of those
+// that are not up, and a revision has none. Digests show what that leaves out.
+func (r *Roster) isSparing() bool { return !r.isSmall && r.host.Link.Starved() }
 
 // shares reports whether a peer holds a block as a matter of course.
 func (r *Roster) shares(h *held, with ident.ID) bool {
@@ -117,8 +139,10 @@ func (r *Roster) isRejoining(peer ident.ID, epoch int64) bool {
 	return e.counted < r.closeOf(epoch-1)
 }
 
+func everyEntry(*entry) bool { return true }
+
 // dueFor encodes the entries that no majority's total has carried, in the blocks that a peer shares. It returns nil if there are none.
-func (r *Roster) dueFor(to ident.ID, all bool) []byte {
+func (r *Roster) dueFor(to ident.ID, all bool, isWanted func(*entry) bool) []byte {
 	var b []byte
 	blocks := 0
 	for _, h := range r.blocks {
@@ -128,7 +152,7 @@ func (r *Roster) dueFor(to ident.ID, all bool) []byte {
 		var list []byte
 		due := 0
 		for i := 0; i < len(h.entries) && len(b)+len(list) < maxRiding; i++ {
-			if e := &h.entries[i]; e.due > r.settled || all && len(h.entries) <= smallFleet {
+			if e := &h.entries[i]; e.due > r.settled && isWanted(e) || all && len(h.entries) <= smallFleet {
 				list, due = e.append(list, e.due > r.settled && (r.isSmall || e.state != up)), due+1
 			}
 		}
@@ -184,6 +208,16 @@ func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
 	if flags&hasLines != 0 {
 		r.receiveLines(o, in)
 	}
+	if flags&hasStrays != 0 {
+		if more := readSample(in); in.Err() == nil {
+			o.strays.offered.join(more)
+		}
+	}
+	if flags&hasStrayCount != 0 {
+		if count, present := in.Int(math.MaxInt32), in.Int(summary.MaxNodes); in.Err() == nil {
+			o.strays.note(count, present)
+		}
+	}
 }
 
 // copyFor returns the copy that takes a peer's entries of a block, or nil. The peer may divide the region otherwise.
@@ -212,8 +246,11 @@ func readReport(in *wire.Reader, epoch int64) (o report, ok bool) {
 	next := func(limit int) int { return orZero(in, limit) }
 	o.version, o.isHome, o.known = epoch-int64(max(age>>1, 1)), age&1 != 0, next(summary.MaxNodes)
 	o.expected, o.falls, o.fingerprint = next(maxEntries), next(total.MaxFalls), next(fingerprints-1)
-	o.stopped, o.relieved, o.departed, o.spares, o.added = next(maxEntries), next(maxEntries), next(maxEntries), next(maxEntries), next(maxEntries)
+	o.stopped, o.relieved, o.departed, o.added = next(maxEntries), next(maxEntries), next(maxEntries), next(maxEntries)
 	o.newest, o.replaced = next(maxEntries), next(maxEntries)
+	if in.Len() > 0 {
+		o.turnover = turnoverOf(turnover(in.Bytes(link.MaxBody)).changes())
+	}
 	if age>>1 == math.MaxInt16 {
 		o.version = 0
 	}

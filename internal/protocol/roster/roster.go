@@ -89,6 +89,8 @@ type Roster struct {
 	keeping   keeping
 	hops      []*hop
 	queries   queries
+	// identified are the nodes and regions whose names have lately been asked for.
+	identified map[ident.Prefix]identity
 }
 
 // held is a block with what this node knows of its copy.
@@ -214,6 +216,7 @@ func (r *Roster) asOfClosed(entries []entry, peersClosed int64) []entry {
 
 // sight takes the keys of an epoch's rolls as proof that their nodes were up, and if the rolls are a total's, that it counts them.
 func (r *Roster) sight(epoch int64, rolls roll.Book, counted bool) {
+	r.round(epoch).strays.pass(rolls)
 	for _, page := range rolls {
 		if r.isSmall && len(page.Roll) > 0 && len(page.Roll) <= 2*smallFleet {
 			r.hold(ident.ID{Region: page.Region}.Prefix(ident.RegionDepth))
@@ -298,7 +301,7 @@ func (r *Roster) Advance(closed int64, previous *total.Total) {
 	r.rounds = slices.DeleteFunc(r.rounds, func(o *round) bool { return o.epoch < closed-keptRounds || o.epoch > closed+2 })
 	for _, o := range r.rounds {
 		if o.epoch < closed-1 {
-			o.reports, o.floors, o.reporters = nil, nil, nil
+			o.reports, o.floors, o.reporters, o.strays.rolls = nil, nil, nil, nil
 		}
 	}
 	if wentBack {
@@ -307,6 +310,7 @@ func (r *Roster) Advance(closed int64, previous *total.Total) {
 	if r.sideHubs = nil; previous != nil && r.IsMajority(previous) && !r.Unsure {
 		r.settle(r.view(previous))
 		r.keepEarlierNames()
+		r.askForLabels()
 	} else if previous != nil && previous.IsAbridged() {
 		r.sideHubs = idsOf(previous.Hubs())
 	}
@@ -357,6 +361,9 @@ func (r *Roster) settle(v *view) {
 				r.makeDue(e, epoch+1)
 			}
 		})
+		if row.Present() > 0 && !v.strangers && !blind {
+			h.ageStops(epoch, r.silentEpochs(), func(e *entry) { r.makeDue(e, epoch+1) })
+		}
 		// A forgotten node that is back takes the place of one that was kept.
 		if o := h.obeyed; limit > 0 && o.keep > 0 && o.closed+remembers(r.host.Epochs) > r.closeOf(epoch) {
 			h.forget(h.epochOf(o.closed), o.keep, o.absent, func(e *entry) { r.makeDue(e, epoch+1) })
@@ -432,9 +439,6 @@ func (r *Roster) followFloors() {
 }
 
 func (r *Roster) keepContacts() {
-	if !r.IsWide() && !r.host.Contacts.IsWide() {
-		return
-	}
 	hubs := slices.Clone(r.sideHubs)
 	for _, s := range r.sizes[:min(len(r.sizes), total.AllListed)] {
 		hubs = append(hubs, s.ID)

@@ -169,7 +169,7 @@ func (s *Saved) Estrange() {
 	for _, p := range s.parts {
 		for i, e := range p.entries {
 			if p.entries[i] = (entry{key: e.key, label: e.label, stamp: max(p.horizon, time.Millisecond)}); e.isTombstone() {
-				p.entries[i].stamp = e.stamp
+				p.entries[i].stamp, p.entries[i].stop = e.stamp, e.stop
 				p.entries[i].bury(e.state, e.until)
 			}
 		}

@@ -33,8 +33,8 @@ func (b *block) standings(epoch int64) []standing {
 	return all
 }
 
-// standingsAndSpares also counts the newcomers from some time on that have replaced no stop.
-func (b *block) standingsAndSpares(epoch int64, from time.Duration) (all []standing, spares int) {
+// standingsAndSpares also returns the first epochs of the newcomers from some time on that have replaced no stop.
+func (b *block) standingsAndSpares(epoch int64, from time.Duration) (all []standing, spares []int64) {
 	all, closed := make([]standing, len(b.entries)), b.closeOf(epoch)
 	var stops, silent []int
 	for i := range b.entries {
@@ -64,7 +64,7 @@ func (b *block) standingsAndSpares(epoch int64, from time.Duration) (all []stand
 
 // replace lets each newcomer take over from one node that went before it came: the first to stop of those that were
 // still expected then, or else the first of the departed, or else the first to fall silent. Only the silent stay expected.
-func (b *block) replace(all []standing, stops, silent []int, from, closed time.Duration) (spares int) {
+func (b *block) replace(all []standing, stops, silent []int, from, closed time.Duration) (spares []int64) {
 	wentIn := func(i int) int64 { return b.epochOf(b.entries[i].stamp) }
 	byStamp := func(i, j int) int { return cmp.Compare(b.entries[i].stamp, b.entries[j].stamp) }
 	slices.SortStableFunc(stops, byStamp)
@@ -97,7 +97,10 @@ func (b *block) replace(all []standing, stops, silent []int, from, closed time.D
 			stops = slices.Delete(stops, at, at+1)
 			continue
 		}
-		if spares += oneIf(b.entries[newcomer].since >= from); len(silent) > 0 && wentIn(silent[0]) < cameIn {
+		if b.entries[newcomer].since >= from {
+			spares = append(spares, cameIn)
+		}
+		if len(silent) > 0 && wentIn(silent[0]) < cameIn {
 			all[silent[0]], silent = isRelieved, silent[1:]
 		}
 	}
@@ -106,41 +109,54 @@ func (b *block) replace(all []standing, stops, silent []int, from, closed time.D
 
 // tally is some nodes in one epoch, by standing. Those that are stopped or relieved are among the expected.
 // So are the added, which is how many more there are than when the floor last had names, and the newest, who were added in this epoch.
-type tally struct{ expected, stopped, relieved, departed, replaced, spares, added, newest, fingerprint int }
+type tally struct {
+	expected, stopped, relieved, departed, replaced, added, newest, fingerprint int
+	// turnover is only for the blocks of a large region that has lately had stops.
+	turnover turnover
+}
 
 // fingerprints is how many there are. Each takes four bytes.
 const fingerprints = 1 << 28
 
-func (t *tally) numbers() [9]*int {
-	return [...]*int{&t.expected, &t.fingerprint, &t.stopped, &t.relieved, &t.departed, &t.spares, &t.added, &t.newest, &t.replaced}
+func (t *tally) numbers() [8]*int {
+	return [...]*int{&t.expected, &t.fingerprint, &t.stopped, &t.relieved, &t.departed, &t.added, &t.newest, &t.replaced}
 }
 
 func (t tally) plus(more tally) tally {
 	for i, n := range t.numbers() {
 		*n += *more.numbers()[i]
 	}
+	t.turnover += more.turnover
 	return t
 }
 
 // net lets the spare newcomers of a large region's blocks take over from the nodes that have stopped in the others.
 func (t tally) net() tally {
-	departed := min(t.spares, t.departed)
-	stopped := min(t.spares-departed, t.stopped)
-	t.expected, t.stopped, t.departed, t.spares, t.added = t.expected-stopped, t.stopped-stopped, t.departed-departed, 0, max(t.added-stopped, 0)
+	departed, stopped := t.turnover.pair()
+	departed, stopped = min(departed, t.departed), min(stopped, t.stopped)
+	t.expected, t.stopped, t.departed, t.turnover, t.added = t.expected-stopped, t.stopped-stopped, t.departed-departed, "", max(t.added-stopped, 0)
 	t.replaced += departed + stopped
 	return t
 }
 
 func (b *block) tally(epoch int64, sparesFrom time.Duration) tally {
 	all, spares := b.standingsAndSpares(epoch, sparesFrom)
-	t := tally{spares: spares}
+	var t tally
+	var changes []change
+	for _, cameIn := range spares {
+		changes = append(changes, change{int(epoch - cameIn), arrival, 1})
+	}
 	for i, s := range all {
+		if sparesFrom != clock.Never && (s == hasDeparted || s == hasStopped) {
+			changes = append(changes, change{int(epoch - b.epochOf(b.entries[i].stamp)), changeKind(oneIf(s == hasStopped)), 1})
+		}
 		if s.isExpected() {
 			t.fingerprint = (t.fingerprint + int(b.entries[i].key>>1%fingerprints)) % fingerprints
 		}
 		t.expected, t.departed = t.expected+oneIf(s.isExpected()), t.departed+oneIf(s == hasDeparted)
 		t.stopped, t.relieved, t.replaced = t.stopped+oneIf(s == hasStopped), t.relieved+oneIf(s == isRelieved), t.replaced+oneIf(s == isReplaced)
 	}
+	t.turnover = turnoverOf(changes)
 	return t
 }
 

@@ -29,8 +29,6 @@ const (
 // The flags of a floors message.
 const (
 	wantsReply = 1 << iota
-	// isRumour asks a node that learns anything from it to pass that on.
-	isRumour
 	isSeeded
 	isCopied
 	// In a wide fleet, wantsPlace asks for a reply in any case, and isPlacing says that the floors are those around the peer's region.
@@ -68,12 +66,12 @@ func (r *Roster) Compare(with link.Peer, digest uint32) {
 	}
 }
 
-// Verify compares floors with any contact. With rumour set, whatever that learns goes on to the fleet.
-func (r *Roster) Verify(rumour bool) { r.verify(false, wantsReply|isRumour*oneIf(rumour)) }
+// Verify compares floors with any contact.
+func (r *Roster) Verify() { r.verify(false) }
 
-func (r *Roster) verify(abroad bool, flags int) {
+func (r *Roster) verify(abroad bool) {
 	if peer, ok := r.anyContact(abroad); ok {
-		r.offerFloors(peer, flags)
+		r.offerFloors(peer, wantsReply)
 	}
 }
 
@@ -167,7 +165,7 @@ func (r *Roster) handleFloors(from link.Peer, body []byte) error {
 		return in.Err()
 	}
 	var outdated []floor
-	learned, knew, wasSeeded := false, r.CaughtUp(), r.seeded
+	learned, ordered, knew, wasSeeded := false, false, r.CaughtUp(), r.seeded
 	if isWide := len(list) > 0 && list[0].Name == total.Rest; isWide && (list[0].dated > r.fleet.dated || r.hubs == nil) {
 		r.hubs, r.regions = hubs, regions
 	} else if !isWide && r.IsWide() {
@@ -176,6 +174,7 @@ func (r *Roster) handleFloors(from link.Peer, body []byte) error {
 	r.isPlaced = r.isPlaced || flags&isPlacing != 0
 	for _, f := range list {
 		f.undate(r.host.Now.Wall, future(r.host.Epochs, r.host.Now.Wall))
+		ordered = ordered || f.order.compare(r.named(f.Name).order) > 0
 		if learned = r.put(f) || learned; f.Expected > 0 && r.named(f.Name).Expected == 0 {
 			outdated = append(outdated, r.named(f.Name))
 		}
@@ -187,7 +186,7 @@ func (r *Roster) handleFloors(from link.Peer, body []byte) error {
 	if r.followFloors(); learned {
 		r.askTeacher(from)
 	}
-	if knew && (learned && !r.IsWide() && flags&isRumour != 0 || r.seeded && !wasSeeded) {
+	if knew && (ordered && !r.IsWide() || r.seeded && !wasSeeded) {
 		r.spread()
 	}
 	if flags&wantsReply != 0 && digest != r.digest || flags&wantsPlace != 0 && r.placing(from) != 0 || len(outdated) > 0 {
@@ -196,7 +195,8 @@ func (r *Roster) handleFloors(from link.Peer, body []byte) error {
 	return nil
 }
 
-// spread tells a few peers of the floors. A node that misses a fall expects more than the next total, and asks.
+// spread tells a few peers of what a node learns only once: an order, or that the fleet is seeded. A node that misses a fall
+// expects more than the next total, and asks. Counts are never spread so: while they rise, every peer's would be news.
 func (r *Roster) spread() {
 	r.floorSync.rumours, r.floorSync.spares = nil, rumourSpares
 	for i := range rumourFanOut {
@@ -206,7 +206,7 @@ func (r *Roster) spread() {
 
 func (r *Roster) tellRumour(abroad bool) {
 	if peer, ok := r.anyContact(abroad); ok {
-		r.floorSync.rumours = append(r.floorSync.rumours, r.send(peer, link.KindFloors, r.floorsMessage(isRumour, nil)))
+		r.floorSync.rumours = append(r.floorSync.rumours, r.send(peer, link.KindFloors, r.floorsMessage(0, nil)))
 	}
 }
 

@@ -21,19 +21,6 @@ func (r *Roster) Knows(epoch int64) bool {
 	return min(r.settled, r.home.rolled) >= max(r.closed-1, epoch-2) && !r.home.behind && r.hasAllNames(r.home)
 }
 
-const (
-	// LeastAway is the shortest ForgetAfter with which an operator means nodes that age out to come back.
-	LeastAway = 15 * time.Minute
-	// A node that has aged out stays a neighbour for lapseEpochs, whose debt stands for all the later ones.
-	lapseEpochs = 3
-)
-
-// Lapsing returns 1 if a node of this one's block has just aged out, and may yet come back with writes.
-func (r *Roster) Lapsing() int {
-	lapses := func(e entry) bool { return e.state == gone && r.home.mayHaveRun(&e, r.closed) }
-	return oneIf(r.host.ForgetAfter >= LeastAway && slices.ContainsFunc(r.home.entries, lapses))
-}
-
 // Recalls returns for how long back the entries still have every node that windows waited for.
 func (r *Roster) Recalls() time.Duration {
 	return max(remembers(r.host.Epochs)-time.Duration(r.silentEpochs()+lapseEpochs+1)*r.host.Epochs.Length, 0)
@@ -42,10 +29,15 @@ func (r *Roster) Recalls() time.Duration {
 // Vacant returns ids near this node's at which no node ran in an epoch, and whether a neighbour is silent, so that there may prove to be more.
 // If the result for an earlier epoch is given, its neighbours still count as such where their tombstones have expired since.
 func (r *Roster) Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool) {
-	ids = ident.Ranges{{}}.Minus(r.self.Range())
+	return r.VacantAround(r.self, epoch, earlier)
+}
+
+// VacantAround is Vacant for any node of this one's block.
+func (r *Roster) VacantAround(id ident.ID, epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool) {
+	ids = ident.Ranges{{}}.Minus(id.Range())
 	var farEnd ident.Ranges
 	for _, side := range []int{-1, 1} {
-		silent, last := r.neighbours(epoch, side)
+		silent, last := r.neighbours(id, epoch, side)
 		if ids, waits = ids.Minus(silent), waits || silent != nil; last != nil {
 			ids = ids.Intersect(beyond(last, -side))
 		} else if f := r.firstRegion(epoch, -side, side); f != nil { // The first and the last region are neighbours too.
@@ -53,7 +45,7 @@ func (r *Roster) Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, wa
 		}
 		for i, edge := range earlier {
 			isRegions := edge.Node == 0
-			if edge.Node -= uint64(1 - i%2); !isRegions && edge.Compare(r.self) == side && r.hasLapsed(edge) {
+			if edge.Node -= uint64(1 - i%2); !isRegions && edge.Compare(id) == side && r.hasLapsed(edge) {
 				ids = ids.Intersect(beyond(edge.Range(), -side))
 			}
 		}
@@ -68,15 +60,11 @@ func (r *Roster) hasLapsed(id ident.ID) bool {
 		!slices.ContainsFunc(r.home.entries, func(e entry) bool { return ids.Has(ident.ID{Region: id.Region, Node: uint64(e.key)}) })
 }
 
-// neighbours returns those below this node if side is -1, and above if it is 1: those that come first and are now silent or gone, and the next, if there is one.
-func (r *Roster) neighbours(epoch int64, side int) (silent, last ident.Ranges) {
+// neighbours returns those below a node if side is -1, and above if it is 1: those that come first and are now silent or gone, and the next, if there is one.
+func (r *Roster) neighbours(id ident.ID, epoch int64, side int) (silent, last ident.Ranges) {
 	h := r.home
-	at, found := h.find(roll.KeyOf(r.self, true))
-	if side < 0 || found {
-		at += side
-	}
-	for ; at >= 0 && at < len(h.entries); at += side {
-		if e := &h.entries[at]; h.mayHaveRun(e, epoch) {
+	for e := range h.from(roll.KeyOf(id, true), side) {
+		if h.mayHaveRun(e, epoch) {
 			last = ident.ID{Region: r.self.Region, Node: uint64(e.key)}.Range()
 			if e.state == up && !e.isSilent() || len(silent) >= 2*maxSilent {
 				return silent, last
@@ -124,26 +112,23 @@ func beyond(ids ident.Ranges, side int) ident.Ranges {
 	return ident.Ranges{{}}.Minus(ids[:1])
 }
 
-// mayHaveRun reports whether a node may have writes of an epoch to deliver. One that an operator has forgotten never has.
-func (b *block) mayHaveRun(e *entry, epoch int64) bool {
-	switch {
-	case e.since >= b.closeOf(epoch):
-		return false
-	case e.state == gone:
-		return e.until >= b.closeOf(epoch-lapseEpochs) && b.epochOf(e.until) > b.epochOf(e.stamp)+1
-	}
-	return e.state == up || b.epochOf(e.stamp) >= epoch
-}
-
 func (r *Roster) regionMayHaveRun(f *floor, epoch int64) bool {
 	if isEnd := r.self.Region-f.id == r.span.below || f.id-r.self.Region == r.span.above; r.IsWide() && (isEnd || !r.span.has(r.self.Region, f.id)) {
 		return true
 	}
+	if h := r.namesOf(f); h != nil {
+		return slices.ContainsFunc(h.entries, func(e entry) bool {
+			// An operator can release a stop while no node of its region runs to cover the ids around it.
+			return e.since < h.closeOf(epoch) && e.isAwaitedStop() || h.mayHaveRun(&e, epoch) && (!e.hasStopped() || h.epochOf(e.stamp) >= epoch)
+		})
+	}
+	return f.Expected > 0 || r.hasDeparted(f) || r.closeOf(epoch) < f.changed && !f.order.absent
+}
+
+// namesOf returns the node's copy of a region, if the fleet is small and that has all its names.
+func (r *Roster) namesOf(f *floor) *held {
 	if h := r.copyOf(ident.ID{Region: f.id}.Prefix(ident.RegionDepth)); r.isSmall && h != nil && !h.behind && r.hasAllNames(h) {
-		return slices.ContainsFunc(h.entries, func(e entry) bool { return h.mayHaveRun(&e, epoch) })
+		return h
 	}
-	if f.Expected == 0 {
-		return r.closeOf(epoch) < f.changed && !f.order.absent
-	}
-	return r.closeOf(epoch) < f.dated || f.Expected > f.Stopped
+	return nil
 }

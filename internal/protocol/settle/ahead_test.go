@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"peerstat/internal/testtool/known"
 )
 
 func (f *fleet) restart() {
@@ -80,16 +78,14 @@ func TestAYoungFleetKeepsItsMinutesThoughItStartsWithWrongClocks(t *testing.T) {
 }
 
 func TestTheHistoryOutlastsNewDisksWhileTheClocksAreWrong(t *testing.T) {
-	known.Bug(t, "Disks that are replaced while all clocks are weeks ahead take the history with them", `these are lost`, func(t *testing.T) {
-		f := fleetWithOldWrites(t)
-		f.withClocksAhead(func() {
-			for _, n := range f.nodes {
-				f.stop(n)
-				n.store = &Memory{}
-				n.start()
-				f.run(time.Minute)
-			}
-		})
+	f := fleetWithOldWrites(t)
+	f.withClocksAhead(func() {
+		for _, n := range f.nodes {
+			f.stop(n)
+			n.store = &Memory{}
+			n.start()
+			f.run(time.Minute)
+		}
 	})
 }
 
@@ -121,6 +117,27 @@ func TestRowsAgeFromBeforeAJumpUntilTheyWouldAllHaveGone(t *testing.T) {
 		}
 		if got := agedTo(heaviest, c.wall); got != c.want {
 			t.Errorf("%s: rows age from %v after the start, want %v", name, got-start, c.want-start)
+		}
+	}
+}
+
+func TestKeepersOfTheHistoryDoNotAgeItAsANodeThatWasAwayDoes(t *testing.T) {
+	f := newFleet(t, 10, 3)
+	away := f.nodes[0]
+	f.epochs(6)
+	f.skip(time.Hour)
+	f.run(time.Minute)
+	away.crash()
+	for range 20 {
+		f.skip(day)
+		f.epochs(6)
+		f.run(time.Minute)
+	}
+	away.start()
+	f.run(healsWithin)
+	for _, n := range f.nodes {
+		if lag := n.service.lag(); (lag > 0) != (n == away) {
+			t.Errorf("%v ages its rows %d hours behind", n.Addr, lag)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (s *Service) ShareAnswer(epoch int64) {
 }
 
 func (s *Service) answerKey(epoch int64) Key {
-	return Key{Source(AnswersShelf), EpochOf(s.Epochs, epoch)}
+	return Key{Source: Source(AnswersShelf), Period: EpochOf(s.Epochs, epoch)}
 }
 
 // Healed is told that many more nodes are counted. The keepers may then lack answers, and those that were passed over are due a probe.
@@ -128,14 +128,12 @@ func (s *Service) ReadAnswers(first, last int64, fromKeepers bool, done func([]R
 
 // Verbatim is the Step of a Query whose result is the shelf's rows of single epochs, as they are.
 // Live rows of several epochs give ErrTooLarge if they would not fit one message, and can then be read an epoch at a time.
-// Its Metrics may name sources instead, whose rows of just that period it then has too (queryOf).
 const Verbatim = -1
 
 func (q Query) verbatim(index []entry, store Store) (rows []Row, missed misses, err error) {
 	var keys []Key
 	for _, e := range index {
-		if _, inside := q.step(e.Period); inside && e.Span == Epoch ||
-			e.Start == q.From && e.End() == q.To && slices.Contains(q.Metrics, hashName(e.hash())) {
+		if _, inside := q.step(e.Period); inside && e.Span == Epoch {
 			keys = append(keys, e.Key)
 		}
 	}

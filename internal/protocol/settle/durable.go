@@ -49,7 +49,7 @@ func (s *Service) shed() {
 		dated := map[Key]bool{} // No later minute can belong to these hours, so theirs go with them.
 		for _, e := range sh.rows {
 			if e.Level == Process && e.Span == Hour && e.proof != noProof && e.weight < OnTime && e.weight == sh.weightOfMinutes(e.Key) {
-				dated[e.Key] = s.goesByTheHour(Key{e.Source, e.In(Minute)})
+				dated[e.Key] = s.goesByTheHour(Key{e.Source, e.In(Minute), e.Booked})
 			}
 		}
 		s.drop(sh, func(e *entry) bool {

@@ -3,7 +3,6 @@ package settle
 import (
 	"cmp"
 	"maps"
-	"math/bits"
 	"slices"
 	"time"
 )
@@ -23,22 +22,16 @@ const (
 const (
 	// keepLateFor is how long a node keeps its own expired minutes after a start or a Put, in case more of their hour follow.
 	keepLateFor = 10 * time.Minute
-	// A peer is roomier if its ceiling is about four times as high. It is remembered for roomierLasts.
-	roomierBits, roomierLasts = 2, time.Hour
 	// Rows age at most fastestAgeing times as fast as time passes. A whole fleet whose clocks are wrong
 	// by a year then loses the oldest 17 hours in ten minutes, and not everything at once.
 	fastestAgeing = 100
-	// maxEvictions bounds the periods that one beat gives up for room.
-	maxEvictions = 64
+	// maxLag is over a hundred years, in hours.
+	maxLag = 1 << 20
 )
 
 type expiry struct {
 	// newest is the wall time that rows' ages are counted to, as of the monotonic time agedAt.
 	newest, agedAt time.Duration
-	// floor is the time, in seconds since 1970, up to which rows have been given up for room.
-	floor int64
-	// roomierUntil is until when some peer is known to have far more room.
-	roomierUntil time.Duration
 	// lateUntil is when the node's own expired minutes may go.
 	lateUntil time.Duration
 	failed    uint64
@@ -85,7 +78,34 @@ func agedTo(heaviest map[Period]uint64, wall time.Duration) (newest time.Duratio
 }
 
 // expired allows for a clock that has come back since the latest answer.
-func (s *Service) expired(k Key) bool { return k.expiredAt(min(s.expiry.newest, s.Now.Wall)) }
+func (s *Service) expired(k Key) bool { return k.expiredAt(s.agedTo()) }
+
+func (s *Service) agedTo() time.Duration { return min(s.expiry.newest, s.Now.Wall) }
+
+// lag returns by how many whole hours the node ages its rows behind its clock.
+func (s *Service) lag() int {
+	if s.expiry.newest == 0 {
+		return 0
+	}
+	return min(int((s.Now.Wall-s.agedTo())/time.Hour), maxLag)
+}
+
+// followLag is told the lag of a peer that gives this node a shelf to keep. A new disk cannot see that all clocks have jumped ahead,
+// and would refuse the history as too old. So it ages its rows as the peer does, unless it knows that nodes ran in the time between.
+func (s *Service) followLag(hours int) {
+	lag := time.Duration(hours) * time.Hour
+	theirs := s.Now.Wall - lag
+	if hours <= s.lag()+1 || theirs <= 0 {
+		return
+	}
+	for _, e := range s.entries {
+		if start := time.Duration(e.Start) * time.Second; e.Span == Hour && e.weight >= OnTime && theirs < start && start < theirs+lag/2 {
+			return
+		}
+	}
+	s.expiry.newest, s.expiry.agedAt = theirs, s.Now.Mono
+	s.revive()
+}
 
 // revive is for when the fleet's clocks have come back. Rows that had expired by them are offered and added up again.
 func (s *Service) revive() {
@@ -102,7 +122,9 @@ func (k Key) expiredAt(wall time.Duration) bool {
 	switch {
 	case k.Span <= Minute:
 		whole, kept = k.In(Hour), MinutesFor
-	case k.Level == Region || k.Level >= Fleet:
+	case k.isInterim():
+		whole, kept = k.Booked.hour().period(), interimFor
+	case k.class() != treeHours:
 		kept = HistoryFor
 	}
 	return whole.End() <= int64((wall-kept)/time.Second)
@@ -110,30 +132,7 @@ func (k Key) expiredAt(wall time.Duration) bool {
 
 func (k Key) isAheadOf(wall time.Duration) bool { return k.Start > int64((wall+time.Hour)/time.Second) }
 
-// hasRoomFor reports whether the node would keep a row of another's. One from the future is offered again in its time.
-func (s *Service) hasRoomFor(k Key) bool {
-	return !s.expired(k) && s.evictedWith(k) > s.expiry.floor && !k.isAheadOf(s.Now.Wall)
-}
-
-// evictedWith returns the floor at which a row is given up for room. A day is made from its hours alone, so while they can grow it goes
-// with the first. Otherwise it would hide late writes to the rest, until those outweighed it and took its place.
-func (s *Service) evictedWith(k Key) int64 {
-	if k.Span == Day && !s.expired(Key{Period: k.Period}) {
-		return k.Start + Hour.Seconds()
-	}
-	return k.End()
-}
-
-// cramped reports whether the node should leave the keeping to roomier ones. Late rows could not pass through it,
-// since it has given up those that they would be added to. Where all have the same ceiling, none is cramped.
-func (s *Service) cramped() bool {
-	return s.Now.Mono < s.expiry.roomierUntil && s.expiry.floor > int64((s.Now.Wall-LateFor)/time.Second)
-}
-
-func (s *Service) capacityBits() byte { return byte(bits.Len64(uint64(s.Store.Capacity()))) }
-
-// expire drops the rows that are too old, once their hours and days are saved. While the store is over
-// its ceiling it drops the oldest too, but for the node's own that no peer has taken.
+// expire drops the rows that are too old, once their hours and days are saved.
 func (s *Service) expire() {
 	was := s.expiry.newest
 	if s.expiry.age(s.Newest(), s.Now.Mono); s.expiry.newest < was.Truncate(time.Hour) {
@@ -143,22 +142,16 @@ func (s *Service) expire() {
 		old := func(e *entry) bool { return s.expired(e.Key) && (!s.isOwn(e) || s.Now.Mono >= s.expiry.lateUntil) }
 		anyExpired := false
 		for run := range sh.runs {
-			anyExpired = anyExpired || s.expired(run[0].Key)
+			anyExpired = anyExpired || s.expired(run[0].Key) || slices.ContainsFunc(run, func(e entry) bool { return e.isInterim() && s.expired(e.Key) })
 		}
 		if !anyExpired {
 			continue
 		}
-		needed := map[Key]bool{}
-		for _, m := range s.sums(sh) {
-			for _, key := range m.parts {
-				needed[key] = true
-			}
-		}
-		gone := map[Key]bool{}
+		gone, isNeeded := map[Key]bool{}, s.neededRows(sh, s.sums(sh))
 		for i := range sh.rows {
-			if e := &sh.rows[i]; old(e) && !needed[e.Key] && !s.backsUnsavedSum(sh, e.Key) {
+			if e := &sh.rows[i]; old(e) && !isNeeded(e.Key) {
 				if gone[e.Key] = true; e.given && !e.taken && (e.Span != Minute || !sh.reopenHour(e.Key)) {
-					s.take(sh, e) // It can never count.
+					s.take(sh, e, floors{}) // It can never count.
 				}
 			}
 		}
@@ -166,9 +159,8 @@ func (s *Service) expire() {
 		maps.DeleteFunc(sh.summed, func(k Key, _ uint64) bool { return s.expired(k) })
 	}
 	s.shed()
-	for i := 0; i < maxEvictions && s.Store.Excess() > 0; i++ {
-		s.evict()
-	}
+	s.noteKeeping()
+	s.makeRoom()
 	s.shelves = slices.DeleteFunc(slices.Clone(s.shelves), func(sh *shelf) bool {
 		for _, t := range sh.ties {
 			t.cut = len(sh.rows) == 0
@@ -177,36 +169,16 @@ func (s *Service) expire() {
 	})
 }
 
-// backsUnsavedSum reports whether a row is on disk, and the hour or day that is to replace it is not.
-func (s *Service) backsUnsavedSum(sh *shelf, key Key) bool {
-	whole, ok := key.rolledInto()
-	return ok && sh.find(whole) != nil && !s.Store.Saved(whole) && s.Store.Saved(key)
-}
-
-// isPassingOn reports whether a row that a stopped peer has left here is still on its way to a keeper.
-func (sh *shelf) isPassingOn(e *entry) bool {
-	return e.entrusted && !e.taken && slices.ContainsFunc(sh.ties, func(t *tie) bool { return !t.checked || (e.unsent|e.unsure)&t.bit != 0 })
-}
-
-// evict gives up the period that ended first, once keepers have been offered what peers left of it. A node by itself has no peer to wait for.
-func (s *Service) evict() {
-	now := int64(s.Now.Wall / time.Second)
-	spare := func(e *entry) bool { return e.End() <= now && (e.taken || !s.isOwn(e) || s.Fleet() <= 1) }
-	oldest := int64(never)
-	for _, sh := range s.shelves {
-		for i := range sh.rows {
-			if e := &sh.rows[i]; s.evictedWith(e.Key) < oldest && spare(e) {
-				oldest = s.evictedWith(e.Key)
-			}
+// neededRows returns a test for the rows of a shelf that are parts of some due sums, or are on disk while the hour or day that has them is not.
+func (s *Service) neededRows(sh *shelf, due []*sum) func(Key) bool {
+	unsummed := map[Key]bool{}
+	for _, m := range due {
+		for _, key := range m.parts {
+			unsummed[key] = true
 		}
 	}
-	if oldest == never || slices.ContainsFunc(s.shelves, func(sh *shelf) bool {
-		return slices.ContainsFunc(sh.rows, func(e entry) bool { return s.evictedWith(e.Key) == oldest && sh.isPassingOn(&e) })
-	}) {
-		return
-	}
-	s.expiry.floor = max(s.expiry.floor, oldest)
-	for _, sh := range s.shelves {
-		s.drop(sh, func(e *entry) bool { return s.evictedWith(e.Key) == oldest && spare(e) })
+	return func(key Key) bool {
+		whole, ok := key.rolledInto()
+		return unsummed[key] || ok && sh.find(whole) != nil && !s.Store.Saved(whole) && s.Store.Saved(key)
 	}
 }

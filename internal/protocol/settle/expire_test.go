@@ -20,7 +20,7 @@ func halfADayTooMuch(t *testing.T, closes bool) (*fleet, Period) {
 		f.run(healsWithin)
 	}
 	for _, n := range f.nodes {
-		n.store.Ceiling = n.store.bytes * 3 / 4
+		n.store.Ceiling = n.service.measure(nil).of(historyPool.classes...) * 3 / 4
 	}
 	f.run(healsWithin)
 	if first := f.nodes[0].window(whole.Start, whole.Start+hourSeconds); len(first) > 0 {

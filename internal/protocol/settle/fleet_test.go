@@ -23,9 +23,6 @@ type writes struct{ *fleet }
 
 const slicesInUse = 3
 
-// named marks a number that stands for the name of a late write's row. Each slice that has any write has all of those.
-const named = 1 << 31
-
 func encodeWrites(list []uint32) []byte {
 	body := []byte{}
 	for _, w := range list {
@@ -52,13 +49,15 @@ func (w writes) Add(rows []Row) ([]byte, error) {
 	return encodeWrites(list), nil
 }
 
+func (w writes) Join(rows []Row) ([]byte, error) { return w.Add(rows) }
+
 func (w writes) Over(rows []Row, _ []string, _ ...string) ([]byte, error) { return w.Add(rows) }
 
 func (w writes) Best(rows []Row, _ []string, _ ...string) (best []byte, _ error) {
-	live, _ := w.Add(slices.DeleteFunc(slices.Clone(rows), func(r Row) bool { return r.Level != Live }))
-	for _, row := range append(slices.Clone(rows), Row{Body: live}) {
-		if len(row.Body) >= len(best) {
-			best = row.Body
+	for _, level := range []Level{Fleet, History, Live} {
+		view, _ := w.Add(slices.DeleteFunc(slices.Clone(rows), func(r Row) bool { return r.Level != level }))
+		if len(view) >= len(best) {
+			best = view
 		}
 	}
 	return best, nil
@@ -67,37 +66,12 @@ func (w writes) Best(rows []Row, _ []string, _ ...string) (best []byte, _ error)
 func (writes) Split(body []byte) (bodies [Slices][]byte, _ error) {
 	bodies[0] = []byte{}
 	for _, w := range decodeWrites(Row{Body: body}) {
-		for i := range uint32(slicesInUse) {
-			if w < named && i == w%slicesInUse || w >= named && bodies[i] != nil {
-				bodies[i] = binary.BigEndian.AppendUint32(bodies[i], w)
-			}
-		}
+		bodies[w%slicesInUse] = binary.BigEndian.AppendUint32(bodies[w%slicesInUse], w)
 	}
 	return bodies, nil
 }
 
-func (writes) Reopen([]byte) []byte { return nil }
-
-func (w writes) Late(row Row) (names []Part, all bool) {
-	for _, write := range decodeWrites(row) {
-		if name, ok := w.late[write]; ok {
-			names = append(names, name)
-		}
-	}
-	slices.SortFunc(names, Part.Compare)
-	return names, !w.unnamed
-}
-
-func (w writes) Graft(sum Row, late []Row) (Row, error) {
-	for _, row := range late {
-		row.Body = encodeWrites(slices.DeleteFunc(decodeWrites(row), func(write uint32) bool {
-			return sum.Level > Cluster && write < named && write%slicesInUse != uint32(sum.Slice)
-		}))
-		sum.Body, _ = w.Add([]Row{sum, row})
-		sum.Weight += row.Weight
-	}
-	return sum, nil
-}
+func (writes) Reopen([]byte, int64) []byte { return nil }
 
 type event struct {
 	at     time.Duration
@@ -132,10 +106,6 @@ type fleet struct {
 	claims int
 	// written has the minute of each write, by its number.
 	written []int64
-	// late has the names of the late writes' rows.
-	late map[uint32]Part
-	// unnamed has sums say that they may have others too.
-	unnamed bool
 	bytes   int
 }
 
@@ -160,7 +130,7 @@ type testNode struct {
 }
 
 func newFleet(t *testing.T, seed uint64, regions ...int) *fleet {
-	f := &fleet{t: t, late: map[uint32]Part{}, rand: rand.New(rand.NewPCG(seed, 1)), now: clock.Time{Mono: time.Hour, Wall: testStart}}
+	f := &fleet{t: t, rand: rand.New(rand.NewPCG(seed, 1)), now: clock.Time{Mono: time.Hour, Wall: testStart}}
 	for _, size := range regions {
 		region := f.rand.Uint32()
 		for range size {
@@ -394,7 +364,7 @@ func (n *testNode) window(from, to int64) []uint32 {
 		}
 		all = append(all, rows...)
 	}
-	return slices.DeleteFunc(decodeWrites(all...), func(w uint32) bool { return w >= named })
+	return decodeWrites(all...)
 }
 
 // expect fails unless a node reads each write once. Those that may be lost are excused.

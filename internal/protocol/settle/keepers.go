@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// For restartTakes after a keeper falls silent, its stand-in gets only the rows of the last recent minutes.
+	// For restartTakes after a keeper falls silent, its stand-in gets only the rows of the last recent minutes, and those that lack a second copy.
 	restartTakes = 45 * time.Second
 	// A peer that is passed over is probed while it would be a keeper: at each beat, and later at a tenth of its absence, up to longestProbeGap.
 	longestProbeGap = 20 * time.Second

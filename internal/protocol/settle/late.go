@@ -11,12 +11,15 @@ import (
 // clocksDiffer is more than the clocks of a fleet's nodes do, and than a request takes.
 const clocksDiffer = time.Minute
 
-func (k Key) hour() Key { return Key{k.Source, k.In(Hour)} }
+func (k Key) hour() Key { return Key{k.Source, k.In(Hour), k.Booked} }
 
 // mayBeRefused reports whether a peer could find a row too old, or from the future. Its reply then says nothing of that row.
 func (s *Service) mayBeRefused(k Key) bool {
 	return k.expiredAt(max(s.expiry.newest, s.Now.Wall+clocksDiffer)) || k.isAheadOf(s.Now.Wall-clocksDiffer)
 }
+
+// IsTooOld reports whether no peer takes a process's row any longer, by the time of the latest majority. A stop cannot lose such a row.
+func (s *Service) IsTooOld(k Key) bool { return k.hour().expiredAt(s.Newest()) }
 
 func (s *Service) goesByTheHour(k Key) bool {
 	return k.Level == Process && k.Span == Minute && s.mayBeRefused(k)
@@ -63,7 +66,7 @@ func (sh *shelf) weightOfMinutes(hour Key) (weight uint64) {
 
 func (k Key) minutes(yield func(Key) bool) {
 	for start := k.Start; start < k.End(); start += Minute.Seconds() {
-		if !yield(Key{k.Source, Period{Start: start, Span: Minute}}) {
+		if !yield(Key{k.Source, Period{Start: start, Span: Minute}, k.Booked}) {
 			return
 		}
 	}
@@ -78,18 +81,18 @@ func (sh *shelf) reopenHour(minute Key) bool {
 	return hour != nil
 }
 
-// take notes that another node has a row, and tells the host of the minutes in it.
+// take notes that another node has a row, and tells the host of the minutes in it that are too old for that node, or below its floors.
 // An hour may be a peer's, or have minutes from before the start too, so those that it was given are told whoever made it.
-func (s *Service) take(sh *shelf, e *entry) {
-	switch e.taken = true; {
-	case e.Level != Process || s.Taken == nil:
-	case e.Span == Minute:
-		if e.given {
-			s.Taken(e.Key, e.weight)
-		}
-	case e.weight >= sh.weightOfMinutes(e.Key):
+func (s *Service) take(sh *shelf, e *entry, theirs floors) {
+	if e.taken = true; e.Level != Process || s.Taken == nil {
+		return
+	}
+	if e.given {
+		s.Taken(e.Key, e.weight)
+	}
+	if e.Span == Hour && e.weight >= sh.weightOfMinutes(e.Key) {
 		for minute := range e.minutes {
-			if !s.goesByTheHour(minute) {
+			if !s.goesByTheHour(minute) && !s.isBelow(theirs, minute) {
 				continue
 			}
 			held := sh.find(minute)

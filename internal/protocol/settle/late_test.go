@@ -46,7 +46,7 @@ func TestAStopReportsEvictedRowsOnlyIfTheirTakerHasLessRoom(t *testing.T) {
 		f.run(5 * time.Minute)
 		goer, taker := f.nodes[0], f.nodes[1]
 		goer.store.Ceiling, taker.store.Ceiling = 1<<30, ceiling
-		taker.service.expiry.floor = int64(testStart/time.Second) + 60
+		taker.service.room.floors[liveEpochs] = int64(testStart/time.Second) + 60
 		goer.crash()
 		goer.start() // so that it knows no keeper to be in step
 		stopped := goer.service

@@ -19,8 +19,9 @@ const (
 	maxRows, maxOffers = 256, 512
 	// A check names up to maxScope sources, and otherwise covers all.
 	maxScope = 8
-	// A request of several rows is compressed if it has up to maxPacked bytes. Small rows are mostly the same heads and names.
-	maxPacked = 16 << 10
+	// Small rows are mostly the same heads and names. So a request of up to maxPacked bytes is compressed
+	// if that helps, unless it is one row of over smallRow.
+	maxPacked, smallRow = 2 * requestBytes, 4 << 10
 )
 
 // The flags of a request.
@@ -55,30 +56,30 @@ type check struct {
 	from, to int64
 	scope    []uint32
 	digest   uint64
+	// lag is by how many whole hours the sender ages its rows behind its clock.
+	lag int
 }
 
 // The flags of a response.
 const (
-	differs   = 1 << iota // the check has failed, and buckets follow
-	releases              // the sender is no keeper, and all that are have the receiver's rows
-	renames               // the keepers are not those last named, and follow
-	unsaved               // the sender is stopping, and the receiver's disk has not taken the rows in time
-	prompt                // the receiver's store is Prompt
-	outweighs             // the keepers may have heavier copies of some sums, and their bits follow
+	differs  = 1 << iota // the check has failed, and buckets follow
+	releases             // the sender is no keeper, and all that are have the receiver's rows
+	renames              // the keepers are not those last named, and follow
+	unsaved              // the sender is stopping, and the receiver's disk has not taken the rows in time
+	prompt               // the receiver's store is Prompt
+	plain                // it has no floors and wants nothing, so those fields are left out
 )
 
 // response is the reply to a request.
 type response struct {
 	flags byte
-	// floor is the time before which the keeper has no room for rows.
-	floor int64
+	// floors say which rows the keeper has no room for.
+	floors floors
 	// capacity is the number of bits in its ceiling.
 	capacity byte
 	// wanted has a bit for each offer.
 	wanted []byte
-	// heavier has one for each offer, and then for each row.
-	heavier []byte
-	named   []link.Peer
+	named  []link.Peer
 	// buckets are the digests of the parts of the check.
 	buckets map[int]uint64
 }
@@ -99,14 +100,36 @@ func (p Period) bucket() int {
 	return int(p.Start/Day.Seconds())<<1 | 1
 }
 
+// A digest has 48 bits. In a fleet of 200,000, two that should differ are then equal about once in centuries.
+const digestBytes, digestMask = 6, 1<<48 - 1
+
+func appendDigest(b []byte, digest uint64) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(b, uint16(digest>>32)), uint32(digest))
+}
+
+// appendSeconds takes a byte less for whole minutes, which a check's times nearly always are.
+func appendSeconds(b []byte, seconds int64) []byte {
+	if seconds%60 == 0 {
+		return binary.AppendUvarint(b, uint64(seconds/60)<<1)
+	}
+	return binary.AppendUvarint(b, uint64(seconds)<<1|1)
+}
+
+func readSeconds(r *wire.Reader) int64 {
+	n := r.Uvarint()
+	if n&1 == 0 {
+		return int64(n>>1) * 60
+	}
+	return int64(n >> 1)
+}
+
 // digests returns the digest of each bucket that a check covers, and their sum.
 func (sh *shelf) digests(c *check) (buckets map[int]uint64, sum uint64) {
 	buckets = map[int]uint64{}
 	for i := range sh.rows {
 		if e := &sh.rows[i]; c.covers(e) {
-			hash := ident.Mix(ident.Mix(e.ID.Node, uint64(e.ID.Region)<<32|uint64(e.Boot), uint64(e.Level)), uint64(e.Start)<<2|uint64(e.Span), e.weight)
-			buckets[e.bucket()] += hash
-			sum += hash
+			hash := ident.Mix(ident.Mix(e.ID.Node, uint64(e.ID.Region)<<32|uint64(e.Boot), uint64(e.Level)), uint64(e.Booked)<<34+uint64(e.Start)<<2+uint64(e.Span), e.weight)
+			buckets[e.bucket()], sum = (buckets[e.bucket()]+hash)&digestMask, (sum+hash)&digestMask
 		}
 	}
 	return buckets, sum
@@ -117,22 +140,22 @@ func hashPeers(peers []link.Peer) uint16 { return uint16(xxhash.Sum64(appendPeer
 func appendRows(b []byte, rows []Row) []byte {
 	b = wire.AppendInt(b, len(rows))
 	for _, row := range rows {
-		b = appendDated(row.Source.Append(b), row)
+		b = appendSourceless(row.Source.Append(b), row)
 	}
 	return b
 }
 
-// appendDated appends all of a row but its source.
-func appendDated(b []byte, row Row) []byte {
-	return wire.AppendBytes(binary.AppendUvarint(row.append(b), row.Weight), row.Body)
+// appendSourceless appends all of a row but its source.
+func appendSourceless(b []byte, row Row) []byte {
+	return wire.AppendBytes(binary.AppendUvarint(row.appendTimes(b), row.Weight), row.Body)
 }
 
-func readDated(r *wire.Reader, source Source) Row {
-	return Row{Key: Key{source, readPeriod(r)}, Weight: r.Uvarint(), Body: bytes.Clone(r.Bytes(r.Len()))}
+func readSourceless(r *wire.Reader, source Source) Row {
+	return Row{Key: readTimes(r, source), Weight: r.Uvarint(), Body: bytes.Clone(r.Bytes(r.Len()))}
 }
 
 func readRows(r *wire.Reader, limit int) []Row {
-	return readList(r, limit, func() Row { return readDated(r, readSource(r)) })
+	return readList(r, limit, func() Row { return readSourceless(r, readSource(r)) })
 }
 
 func readShelf(r *wire.Reader) Shelf {
@@ -147,21 +170,25 @@ func readShelf(r *wire.Reader) Shelf {
 func (q *request) append(b []byte, from ident.ID) []byte {
 	flagsAt := len(b)
 	if len(q.rows) == 1 && len(q.offers) == 0 && q.rows[0].Source == (Source{ID: from, Boot: q.rows[0].Boot}) {
-		b = appendDated(binary.BigEndian.AppendUint32(append(b, q.flags|bare), q.rows[0].Boot), q.rows[0])
+		b = appendSourceless(binary.BigEndian.AppendUint32(append(b, q.flags|bare), q.rows[0].Boot), q.rows[0])
 	} else {
 		b = appendRows(appendRows(Source(q.shelf).Append(append(b, q.flags)), q.rows), q.offers)
 	}
 	if c := &q.check; q.flags&checks != 0 {
 		b = binary.BigEndian.AppendUint16(b, q.named)
-		b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, int(c.to)), int(c.to-c.from)), len(c.scope))
+		b = wire.AppendInt(appendSeconds(appendSeconds(b, c.to), c.to-c.from), len(c.scope))
 		for _, hash := range c.scope {
 			b = binary.BigEndian.AppendUint32(b, hash)
 		}
-		b = binary.BigEndian.AppendUint64(b, c.digest)
+		if b = appendDigest(b, c.digest); c.lag > 0 {
+			b = wire.AppendInt(b, c.lag)
+		}
 	}
-	if rest := b[flagsAt+1:]; len(q.rows) > 1 && len(rest) <= maxPacked {
-		b[flagsAt] |= packed
-		b = wire.AppendBytes(b[:flagsAt+1], snappy.Encode(nil, rest))
+	if rest := b[flagsAt+1:]; len(rest) <= smallRow || len(q.rows) > 1 && len(rest) <= maxPacked {
+		if block := wire.AppendBytes(nil, snappy.Encode(nil, rest)); len(block) < len(rest) {
+			b[flagsAt] |= packed
+			b = append(b[:flagsAt+1], block...)
+		}
 	}
 	return b
 }
@@ -184,17 +211,20 @@ func readRequest(r *wire.Reader, from ident.ID) *request {
 		unpack(r)
 	}
 	if q.flags&bare != 0 {
-		q.rows = []Row{readDated(r, Source{ID: from, Boot: r.Uint32()})}
+		q.rows = []Row{readSourceless(r, Source{ID: from, Boot: r.Uint32()})}
 		q.shelf = q.rows[0].Shelf()
 	} else {
 		q.shelf, q.rows, q.offers = readShelf(r), readRows(r, maxRows), readRows(r, maxOffers)
 	}
 	if c := &q.check; q.flags&checks != 0 {
-		q.named, c.to = r.Uint16(), int64(r.Uvarint())
-		c.from, c.scope, c.digest = c.to-int64(r.Uvarint()), readList(r, maxScope, r.Uint32), r.Uint64()
+		q.named, c.to = r.Uint16(), readSeconds(r)
+		c.from, c.scope, c.digest = c.to-readSeconds(r), readList(r, maxScope, r.Uint32), r.Fixed(digestBytes)
+		if r.Len() > 0 {
+			c.lag = r.Int(maxLag)
+		}
 	}
 	for _, row := range slices.Concat(q.rows, q.offers) {
-		if row.Shelf() != q.shelf || (row.Level >= Live) != (row.Span == Epoch) {
+		if row.Shelf() != q.shelf || (row.Level >= Live) != (row.Span == Epoch) || row.Booked != 0 && (row.Level > Fleet || row.Span == Day) {
 			r.Fail("a row is on the wrong shelf")
 		}
 	}
@@ -202,7 +232,11 @@ func readRequest(r *wire.Reader, from ident.ID) *request {
 }
 
 func (a *response) append(b []byte) []byte {
-	b = wire.AppendBytes(binary.AppendUvarint(append(b, a.flags, a.capacity), uint64(a.floor)), a.wanted)
+	if a.floors == (floors{}) && len(a.wanted) == 0 {
+		b = append(b, a.flags|plain, a.capacity)
+	} else {
+		b = wire.AppendBytes(a.floors.append(append(b, a.flags, a.capacity)), a.wanted)
+	}
 	if a.flags&renames != 0 {
 		b = appendPeers(b, a.named)
 	}
@@ -210,17 +244,18 @@ func (a *response) append(b []byte) []byte {
 		b = wire.AppendInt(b, len(a.buckets))
 		last := 0
 		for _, bucket := range slices.Sorted(maps.Keys(a.buckets)) {
-			b, last = binary.BigEndian.AppendUint64(wire.AppendInt(b, bucket-last), a.buckets[bucket]), bucket
+			b, last = appendDigest(wire.AppendInt(b, bucket-last), a.buckets[bucket]), bucket
 		}
-	}
-	if a.flags&outweighs != 0 {
-		b = wire.AppendBytes(b, a.heavier)
 	}
 	return b
 }
 
 func readResponse(r *wire.Reader) *response {
-	a := &response{flags: r.Byte(), capacity: r.Byte(), floor: int64(r.Uvarint()), wanted: r.Bytes(maxOffers / 8), buckets: map[int]uint64{}}
+	a := &response{flags: r.Byte(), capacity: r.Byte(), buckets: map[int]uint64{}}
+	if a.flags&plain == 0 {
+		a.floors, a.wanted = readFloors(r), r.Bytes(maxOffers/8)
+	}
+	a.flags &^= plain
 	if a.flags&renames != 0 {
 		a.named = readPeers(r)
 	}
@@ -228,11 +263,8 @@ func readResponse(r *wire.Reader) *response {
 		bucket := 0
 		for range r.Int(r.Len()) {
 			bucket += int(r.Uvarint())
-			a.buckets[bucket] = r.Uint64()
+			a.buckets[bucket] = r.Fixed(digestBytes)
 		}
-	}
-	if a.flags&outweighs != 0 {
-		a.heavier = r.Bytes((maxOffers + maxRows) / 8)
 	}
 	return a
 }

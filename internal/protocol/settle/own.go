@@ -9,9 +9,9 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// A process's newest row has the only copy of a closed epoch, so it does not wait for keepers that may have failed. It leaves by leastPhase,
-// for the first keeper, which passes it to the next. Whichever of the two has no reply after ownPatience gives it to the other keepers,
-// and then every spareGap to peers that it has just heard, until two nodes beside its maker have it.
+// A process's newest row has the only copy of a closed epoch, so it does not wait for keepers that may have failed. It leaves by leastPhase
+// after the close, or as soon as it is made, for the first keeper, which passes it to the next. Whichever of the two has no reply after ownPatience
+// gives it to the other keepers, and then every spareGap to peers that it has just heard, until two nodes beside its maker have it.
 const (
 	ownPatience, spareGap = time.Second, 500 * time.Millisecond
 	spareRounds           = 6
@@ -63,10 +63,11 @@ func (s *Service) Release() {
 
 // watchOwn sees to it that a row of the epoch that has just closed leaves in time. None does while the node yields.
 func (s *Service) watchOwn(row Row) {
-	if row.Period != MinuteOf(s.Epochs, s.Epochs.At(s.Now.Wall)-1) {
+	closed := s.Epochs.At(s.Now.Wall) - 1
+	if row.Period != MinuteOf(s.Epochs, closed) {
 		return
 	}
-	s.copying.rows = append(s.copying.rows, &uncopied{Row: row, lacks: 2, dueAt: s.Now.Mono + leastPhase})
+	s.copying.rows = append(s.copying.rows, &uncopied{Row: row, lacks: 2, dueAt: s.Now.MonoAt(s.Epochs.Close(closed) + leastPhase)})
 }
 
 // passOn takes on a row whose maker relies on this node for its second copy.

@@ -50,7 +50,7 @@ func TestHostsThatStayBusyCatchUpOnceTheirAnswersAreTimely(t *testing.T) {
 // backlog gives a node some rows of 100 KB for a shelf.
 func (n *testNode) backlog(of Source, rows int) {
 	for i := range int64(rows) {
-		key := Key{of, Period{Start: int64(testStart/time.Second) - 60*(i+1), Span: Minute}}
+		key := Key{Source: of, Period: Period{Start: int64(testStart/time.Second) - 60*(i+1), Span: Minute}}
 		n.service.Put(Row{Key: key, Weight: 1, Body: make([]byte, 100<<10)})
 	}
 }
@@ -128,7 +128,7 @@ func TestABacklogOnLowShelvesDoesNotShutOutAHighOne(t *testing.T) {
 // queuingPair returns a node that has just begun to send its peer 6 MB, which takes a second.
 func queuingPair(t *testing.T) (f *fleet, from, to *testNode) {
 	f, from, to = strainedPair(t, true)
-	from.service.Put(Row{Key: Key{Source{ID: from.ID, Boot: 1}, Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: make([]byte, 6<<20)})
+	from.service.Put(Row{Key: Key{Source: Source{ID: from.ID, Boot: 1}, Period: Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: make([]byte, 6<<20)})
 	for !from.link.IsDelivering(link.KindRows) {
 		f.run(time.Millisecond)
 	}
@@ -183,5 +183,48 @@ func TestWholeAnswersThatTakeHalfAnEpochKeepTheRate(t *testing.T) {
 			t.Fatalf("it sends %d bytes a second", n.service.rate())
 		}
 		n.service.Answered(testEpochs.At(f.now.Wall)-1, true)
+	}
+}
+
+// A node and its first keeper are neighbours, and may well vanish together.
+func TestAStrainedNodesClosedEpochIsSoonOnTwoOthers(t *testing.T) {
+	f := newFleet(t, 1, 6, 2, 1)
+	f.strainedFor(time.Minute, 0, true)
+	for range 6 {
+		f.strainedEpoch(10, true)
+		f.run(4 * time.Second)
+		for _, n := range f.nodes {
+			others := slices.DeleteFunc(f.up(), func(o *testNode) bool { return o == n || o.store.rows[n.minute.Key].Weight != n.minute.Weight })
+			if len(others) < 2 {
+				t.Fatalf("epoch %d of a minute is on %d other nodes", n.minute.Weight, len(others))
+			}
+		}
+	}
+}
+
+// On a busy host the row is made late, or an answer ends the yielding, just after the beat.
+func TestAStrainedNodesRowLeavesAsSoonAsItCan(t *testing.T) {
+	const late = mostPhase + 100*time.Millisecond
+	for _, isAnswerLate := range []bool{false, true} {
+		f := newFleet(t, 1, 6, 2, 1)
+		f.strainedFor(time.Minute, 0, true)
+		f.strainedEpoch(0, !isAnswerLate)
+		f.strainedEpoch(1, !isAnswerLate)
+		f.run(late)
+		for _, n := range f.nodes {
+			if isAnswerLate {
+				n.service.Answered(testEpochs.At(f.now.Wall)-1, true)
+			} else {
+				n.minute.Weight++
+				n.service.Put(n.minute)
+			}
+			n.step()
+		}
+		f.run(time.Second)
+		for _, n := range f.nodes {
+			if !slices.ContainsFunc(f.nodes, func(o *testNode) bool { return o != n && o.store.rows[n.minute.Key].Weight == n.minute.Weight }) {
+				t.Fatalf("with a late answer (%v) the row of %v has not left", isAnswerLate, n.Addr)
+			}
+		}
 	}
 }

@@ -35,7 +35,7 @@ type Query struct {
 	Metrics []string
 	// Labels, if there are any, are the only ones that the result must tell apart. No label is named "".
 	Labels []string
-	// Of, if not zero, is the only node whose rows are needed of a cluster's shelf. A keeper of e10c37fd gives the others too.
+	// Of, if not zero, is the only node whose rows are needed of a cluster's shelf.
 	Of ident.ID
 }
 
@@ -56,7 +56,7 @@ func (q Query) append(b []byte) []byte {
 func readQuery(r *wire.Reader) Query {
 	names := func() []string { return readList(r, r.Len(), func() string { return string(r.Bytes(r.Len())) }) }
 	q := Query{Shelf: readShelf(r), From: r.Varint(), To: r.Varint(), Step: r.Varint(), Metrics: names(), Labels: names()}
-	if q.Shelf.Level == Cluster && r.Len() > 0 {
+	if q.Shelf.Level == Cluster {
 		q.Of = ident.ReadID(r)
 	}
 	return q
@@ -160,8 +160,12 @@ func (s *Service) newLoader() *loader { return &loader{Store: s.Store, turn: &s.
 
 // readLocal answers a query from the node's own rows.
 func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
-	if q.Step == weightsOnly {
+	switch q.Step {
+	case weightsOnly:
 		done(s.answerWeights(), nil)
+		return
+	case EvictedTo:
+		done(s.evictedTo(), nil)
 		return
 	}
 	index, figures, isOneSided := slices.Clone(s.held(q.Shelf).rows), s.Figures, q.Step != Verbatim && s.readsOneSided(q)
@@ -192,7 +196,7 @@ func (q Query) answer(index []entry, store Store, figures Figures) (result []Row
 		if q.Of != (ident.ID{}) && k.ID != q.Of {
 			continue
 		}
-		key := Key{k.Source, Period{Span: Epoch}}
+		key := Key{Source: k.Source}
 		if key.Start, _ = q.step(k.Period); q.Shelf.Level == History {
 			key.Source = Source(q.Shelf)
 		}
@@ -222,53 +226,44 @@ func (q Query) answer(index []entry, store Store, figures Figures) (result []Row
 
 // cover returns the fewest rows that make up a query's time. An hour or a day stands for its parts unless they outweigh it.
 func (q Query) cover(index []entry) (keys []Key) {
-	type tally struct {
-		whole, parts uint64
-		held, stale  bool
-	}
-	tallies := map[Key]tally{}
-	stream := func(k Key) Key {
+	// The rows of one stream and span are read together, whatever their bookings.
+	stream := func(k Key, span Span) Key {
 		if q.Shelf.Level == History {
 			k.Source = Source(q.Shelf)
 		}
-		return k
+		return Key{Source: k.Source, Period: k.In(span)}
 	}
-	behind := func(t tally) bool { return t.stale || t.parts > t.whole }
+	lacks, stands := map[Key]int64{}, map[Key]bool{} // lacks has by how much the parts of a row outweigh it.
 	for _, e := range index {
-		if key := stream(e.Key); e.Span >= Hour {
-			t := tallies[key]
-			if t.held = true; key == e.Key {
-				t.whole = e.weight
+		if e.Span >= Hour {
+			lacks[e.Key] -= int64(e.weight)
+			_, stands[stream(e.Key, e.Span)] = q.step(e.Period)
+		}
+		if whole, ok := e.rolledInto(); ok {
+			lacks[whole] += int64(e.weight)
+		}
+	}
+	hasInterimParts := func(k Key) bool { return k.Level > Process && k.isBackfill() }
+	for whole, weight := range lacks {
+		if weight > 0 {
+			if delete(stands, stream(whole, Day)); !hasInterimParts(whole) {
+				delete(stands, stream(whole, whole.Span))
 			}
-			tallies[key] = t
 		}
-		if key, ok := e.rolledInto(); ok {
-			t := tallies[key]
-			t.parts += e.weight
-			tallies[key] = t
-		}
-	}
-	for key, t := range tallies {
-		if day := (Key{key.Source, key.In(Day)}); key.Span == Hour && behind(t) && tallies[day].held {
-			tallies[day] = tally{held: true, stale: true}
-		}
-	}
-	stands := func(k Key, span Span) bool {
-		t := tallies[stream(Key{k.Source, k.In(span)})]
-		_, inside := q.step(k.In(span))
-		return inside && t.held && !behind(t)
 	}
 	for _, e := range index {
-		_, inside := q.step(e.Period)
-		longest := e.Span
-		if stands(e.Key, Day) {
-			longest = Day
-		} else if e.Span < Day && stands(e.Key, Hour) {
-			longest = Hour
-		} else if e.Span >= Hour {
-			continue
+		_, isRead := q.step(e.Period)
+		switch {
+		case stands[stream(e.Key, Day)]:
+			isRead = e.Span == Day
+		case e.Span == Day:
+			isRead = false
+		case stands[stream(e.Key, Hour)]:
+			isRead = e.Span == Hour && (!hasInterimParts(e.Key) || e.isInterim() == (lacks[e.bookedHour()] > 0))
+		default:
+			isRead = isRead && e.Span < Hour
 		}
-		if inside && longest == e.Span {
+		if isRead {
 			keys = append(keys, e.Key)
 		}
 	}

@@ -57,7 +57,7 @@ func (n *testNode) putLongMinute(writes int) {
 	for i := range list {
 		list[i] = uint32(i)
 	}
-	n.service.Put(Row{Key: Key{Source{Level: Fleet}, Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: encodeWrites(list)})
+	n.service.Put(Row{Key: Key{Source: Source{Level: Fleet}, Period: Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: encodeWrites(list)})
 }
 
 // hanging is a store whose reads wait until thaw is closed.

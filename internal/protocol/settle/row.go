@@ -119,24 +119,25 @@ func (p Period) End() int64 { return p.Start + p.Span.Seconds() }
 type Key struct {
 	Source
 	Period
+	Booked Booking
 }
 
 // OwnKey returns the key of the row that has one process's readings of an epoch.
 func OwnKey(id ident.ID, boot uint32, epochs clock.Epochs, epoch int64) Key {
-	return Key{Source{ID: id, Boot: boot}, MinuteOf(epochs, epoch)}
+	return Key{Source: Source{ID: id, Boot: boot}, Period: MinuteOf(epochs, epoch)}
 }
 
 // LiveKey returns the key of slice 0 of the total that a lane has made of an epoch.
 func LiveKey(epochs clock.Epochs, epoch int64, lane uint8, fingerprint uint64) Key {
-	return Key{Source{Level: Live, ID: ident.ID{Node: fingerprint}, Boot: uint32(lane)}, EpochOf(epochs, epoch)}
+	return Key{Source: Source{Level: Live, ID: ident.ID{Node: fingerprint}, Boot: uint32(lane)}, Period: EpochOf(epochs, epoch)}
 }
 
-// Compare orders keys by span, then start, then source.
+// Compare orders keys by span, then start, then source, then booking.
 func (k Key) Compare(o Key) int {
 	if k.Period != o.Period {
 		return cmp.Or(cmp.Compare(k.Span, o.Span), cmp.Compare(k.Start, o.Start))
 	}
-	return cmp.Or(cmp.Compare(k.Level, o.Level), cmp.Compare(k.Slice, o.Slice), k.ID.Compare(o.ID), cmp.Compare(k.Boot, o.Boot))
+	return cmp.Or(cmp.Compare(k.Level, o.Level), cmp.Compare(k.Slice, o.Slice), k.ID.Compare(o.ID), cmp.Compare(k.Boot, o.Boot), cmp.Compare(k.Booked, o.Booked))
 }
 
 // Append appends the level and the slice, as much of the id as the level has, and the boot if it has one.
@@ -167,20 +168,30 @@ func readSource(r *wire.Reader) (s Source) {
 	return s
 }
 
-// Append appends the source, and then the period.
-func (k Key) Append(b []byte) []byte { return k.append(k.Source.Append(b)) }
+// Append appends the source, the period, and the booking if there is one.
+func (k Key) Append(b []byte) []byte { return k.appendTimes(k.Source.Append(b)) }
 
 // ReadKey reads what Append wrote.
-func ReadKey(r *wire.Reader) Key { return Key{readSource(r), readPeriod(r)} }
+func ReadKey(r *wire.Reader) Key { return readTimes(r, readSource(r)) }
 
-func (p Period) append(b []byte) []byte {
-	return binary.AppendUvarint(b, uint64(p.Start/p.Span.Seconds())<<2|uint64(p.Span))
+// isBooked is added to an encoded period that a booking follows.
+const isBooked = 1 << 41
+
+func (k Key) appendTimes(b []byte) []byte {
+	period := uint64(k.Start/k.Span.Seconds())<<2 | uint64(k.Span)
+	if k.Booked == 0 {
+		return binary.AppendUvarint(b, period)
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(b, period|isBooked), uint64(k.Booked))
 }
 
-func readPeriod(r *wire.Reader) Period {
-	period := r.Int(1 << 40)
-	span := Span(period & 3)
-	return Period{Start: int64(period>>2) * span.Seconds(), Span: span}
+func readTimes(r *wire.Reader, source Source) Key {
+	period := int64(r.Int(2*isBooked - 1))
+	k := Key{Source: source, Period: Period{Span: Span(period & 3)}}
+	if k.Start = (period &^ isBooked >> 2) * k.Span.Seconds(); period&isBooked != 0 {
+		k.Booked = Booking(r.Int(math.MaxUint32))
+	}
+	return k
 }
 
 // OnTime is the weight from which a process's row of its own epochs starts, while those of late writes start from nothing.
@@ -204,19 +215,17 @@ type Row struct {
 type Figures interface {
 	// Add adds up rows of one period and of different sources.
 	Add(rows []Row) ([]byte, error)
-	// Over adds up rows of the same nodes and of different periods, oldest first. Given one hour's minutes of
-	// a process or a region, it returns a body that Add takes. Labels are as in a Query.
+	// Join adds up a source's rows of one hour: its minutes, or its bookings. It returns a body that Add takes.
+	Join(rows []Row) ([]byte, error)
+	// Over adds up rows of the same nodes, oldest first. Those of one period have different bookings. Given one row of a process,
+	// and no metric or label, it does as Join does. Labels are as in a Query.
 	Over(rows []Row, metrics []string, labels ...string) ([]byte, error)
-	// Best chooses among a history shelf's rows for one period, which overlap: the Fleet row, and either the History
+	// Best chooses among a history shelf's rows for one period, which overlap: the Fleet rows of all bookings, and either the History
 	// row or, for a minute, the Live rows of its epochs. Any may be absent, and an epoch may have several answers.
 	// Given labels, it may leave out the others.
 	Best(rows []Row, metrics []string, labels ...string) ([]byte, error)
 	// Split cuts a body by metric. A slice with no metric is nil, but slice 0 never is.
 	Split(body []byte) ([Slices][]byte, error)
-	// Reopen returns a body that no longer says of any node that it has delivered, or nil if it does not say so.
-	Reopen(body []byte) []byte
-	// Late returns, in order, the names of the late rows that a row is or has. Unless all is set, it may have any others too.
-	Late(row Row) (names []Part, all bool)
-	// Graft returns a sum of up to the fleet with some late rows added, which it must lack. They are of processes, and of its period.
-	Graft(sum Row, late []Row) (Row, error)
+	// Reopen returns a body that no longer says of any node that it has delivered the epochs after one, or nil if it does not say so.
+	Reopen(body []byte, after int64) []byte
 }

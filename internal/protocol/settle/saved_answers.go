@@ -72,7 +72,7 @@ func (sh *shelf) compareWeights(theirs []Row, from, to int64) (kept uint64, lack
 
 // answerWeights is the result of a Query for weightsOnly.
 func (s *Service) answerWeights() []Row {
-	rows := []Row{{Key: Key{Source(AnswersShelf), Period{Start: s.answers.from, Span: Epoch}}, Weight: 1}}
+	rows := []Row{{Key: Key{Source: Source(AnswersShelf), Period: Period{Start: s.answers.from, Span: Epoch}}, Weight: 1}}
 	for _, e := range s.held(AnswersShelf).rows {
 		rows = append(rows, Row{Key: e.Key, Weight: e.weight})
 	}

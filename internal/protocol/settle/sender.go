@@ -124,10 +124,10 @@ func (s *Service) dispatch(round []outgoing, n int) {
 		}
 		o.tie.leftOut = 0
 		body := o.append(nil, s.Link.Self().ID)
+		cost += max(len(body), bytesOf(o.rows), leastCost) // Compression saves the receiver no work.
 		for j := range o.rows {
 			o.rows[j].Body = nil
 		}
-		cost += max(len(body), leastCost)
 		o.tie.sending = s.call(o.tie.Peer, link.KindRows, body, o.patience(), func(r *reply) { s.answered(o.shelf, o.tie, o.request, r) })
 	}
 	if s.stopping {

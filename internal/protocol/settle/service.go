@@ -8,12 +8,11 @@
 //
 //  1. It gives the first keeper the rows that that lacks. If it is the first keeper, it gives them to the others (sync.go).
 //  2. If it is the first keeper, it adds up each period that has grown, and puts the sum on the shelf above (sum.go).
-//  3. It drops the rows that are too old (expire.go), and other nodes' rows if it is no keeper and all keepers have them.
+//  3. It drops the rows that are too old (expire.go) or that it has no room for (evict.go), and other nodes' rows if it is no keeper and all keepers have them.
 //
 // That is delivery, repair and healing. Nothing counts twice, because a sum has one row of each source. Nodes need not
 // agree on who keeps what: a sum made from too few rows is lighter than the one made from all, and gives way to it.
-// Where rows are lost for good, late ones are added to the sum that has outlived them (graft.go), even if they
-// outweigh it (displace.go).
+// Dated writes have sums of their own, so they need no older row to reach the history (booking.go).
 //
 // Like the node that drives it, a Service is a pure state machine and is not safe for concurrent use.
 package settle
@@ -68,7 +67,7 @@ type Host struct {
 	RegionSize func(region uint32) int
 	// Turn, if not nil, is called before each turn of the loop, and may call Put.
 	Turn func()
-	// Taken, if not nil, is told when another node has a process's minute up to some weight, or it is too old to count.
+	// Taken, if not nil, is told when another node has a process's row up to some weight, or it is too old to count.
 	Taken func(key Key, weight uint64)
 	// Lost, if not nil, is told of a process's minute or hour that the store could not give back.
 	Lost func(Key)
@@ -90,9 +89,9 @@ type Service struct {
 	pace       pace
 	reads      reads
 	expiry     expiry
+	room       room
 	answers    answers
 	copying    copying
-	grafts     grafts
 	sides      sides
 	unreadable unreadable
 	// Reading is held, beside the node, by the one large read that runs.
@@ -102,8 +101,7 @@ type Service struct {
 	// summing is set while sums are being made. That began at summingSince.
 	summing      bool
 	summingSince time.Duration
-	// reopening is set while rows of the next minute are being changed.
-	reopening bool
+	relived      relived
 	// hoursDue is set if a minute has been Put that peers take only as its hour.
 	hoursDue bool
 	// The loop last ran at ranAt, and is next due at beatAt.
@@ -139,7 +137,7 @@ func New(h Host) *Service {
 	return s
 }
 
-// Put takes a row that was made on this node: a process's minute, or a slice of a final answer.
+// Put takes a row that was made on this node: a process's minute, an hour of a backfill, or a slice of a final answer.
 // A process's minutes are added up into hours, so those of one boot and hour must come within minutes of each other
 // once they are six hours old. A process's row should wait until the node HasRoom, and any other is left out meanwhile.
 func (s *Service) Put(row Row) {
@@ -203,13 +201,12 @@ func (s *Service) run() {
 	s.listAgain()
 	s.expireReads()
 	s.expire()
-	s.reopenNextMinute()
+	s.reopenEarlyRows()
 	for _, sh := range s.shelves {
 		s.countBeat(sh)
 		s.elect(sh)
 	}
 	s.sum(s.sumsToMake)
-	s.graft()
 }
 
 // canKeep reports whether the node offers itself as a keeper.
@@ -242,15 +239,17 @@ type Status struct {
 	Memory int
 	// Failed counts the rows that could not be made or were too long.
 	Failed uint64
+	// Evicted counts those that were dropped for room.
+	Evicted uint64
 }
 
 // Status counts the node's rows.
 func (s *Service) Status() Status {
-	status := Status{Failed: s.expiry.failed}
+	status := Status{Failed: s.expiry.failed, Evicted: s.room.evicted}
 	for _, sh := range s.shelves {
 		status.Rows, status.Memory = status.Rows+len(sh.rows), status.Memory+sh.memory()
 		for i := range sh.rows {
-			if e := &sh.rows[i]; s.isOwn(e) && !e.taken {
+			if e := &sh.rows[i]; s.isOwn(e) && !e.taken && !s.IsTooOld(e.Key) {
 				status.Untaken++
 			}
 		}

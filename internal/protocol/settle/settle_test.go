@@ -84,6 +84,17 @@ func (f *fleet) fault(images map[*testNode]map[Key]Row) {
 	}
 }
 
+// endFaults heals and starts all at the end of the minute, and waits for as long as is promised.
+func (f *fleet) endFaults() {
+	f.run(time.Minute - f.now.Wall%time.Minute)
+	for _, n := range f.nodes {
+		if n.side = 0; n.service == nil {
+			n.start()
+		}
+	}
+	f.run(healsWithin)
+}
+
 func TestRandomFaultsLoseAndDoubleNothing(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*schedules; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -99,13 +110,7 @@ func TestRandomFaultsLoseAndDoubleNothing(t *testing.T) {
 					f.fault(images)
 				}
 			}
-			f.run(time.Minute - f.now.Wall%time.Minute)
-			for _, n := range f.nodes {
-				if n.side = 0; n.service == nil {
-					n.start()
-				}
-			}
-			f.run(healsWithin)
+			f.endFaults()
 			f.nodes[f.rand.IntN(len(f.nodes))].expect(nil)
 		})
 	}
@@ -296,7 +301,7 @@ func TestAKeeperThatDeclinesFromANewAddressIsPassedOver(t *testing.T) {
 	f.epochs(12)
 	for _, n := range f.nodes[:4] {
 		n.link.Move(link.AddrOf(netip.AddrPortFrom(n.Addr.AddrPort().Addr(), 2)))
-		n.service.expiry.floor, n.service.expiry.roomierUntil = int64(testStart/time.Second), clock.Never // so that it declines
+		n.service.room.floors[readDays], n.service.room.roomierUntil = int64(testStart/time.Second), clock.Never // so that it declines
 	}
 	f.epochs(12)
 	f.run(healsWithin)
@@ -346,7 +351,7 @@ func TestACeilingDropsOldHistoryAndNoRowThatIsUntaken(t *testing.T) {
 	f.run(time.Minute)
 	n := f.nodes[0]
 	n.store.Ceiling = n.store.bytes / 2
-	f.run(time.Minute)
+	f.run(2 * beat) // Later it leaves the keeping to its roomier peers.
 	if n.store.Excess() > 0 || n.store.bytes < n.store.Ceiling/2 {
 		t.Fatalf("%d bytes are kept under a ceiling of %d", n.store.bytes, n.store.Ceiling)
 	}
@@ -411,7 +416,7 @@ func TestAReadTakesLiveRowsWhereTheTreeHasLess(t *testing.T) {
 	start := int64(testStart / time.Second)
 	for epoch := range uint32(9) {
 		f.run(testEpochs.Length)
-		key := Key{Source{Level: Live}, Period{Start: start + 10*int64(epoch)}}
+		key := Key{Source: Source{Level: Live}, Period: Period{Start: start + 10*int64(epoch)}}
 		f.nodes[epoch%8].service.Put(Row{Key: key, Weight: 1, Body: encodeWrites([]uint32{3 * epoch})})
 	}
 	f.run(2 * beat)
@@ -452,7 +457,7 @@ func TestAGroupGivesEachRegionApart(t *testing.T) {
 }
 
 func FuzzMessages(f *testing.F) {
-	key := Key{Source{Level: Fleet}, Period{Start: int64(testStart / time.Second), Span: Minute}}
+	key := Key{Source: Source{Level: Fleet}, Period: Period{Start: int64(testStart / time.Second), Span: Minute}}
 	q := request{shelf: key.Shelf(), flags: checks, rows: []Row{{Key: key, Weight: 1}}, check: check{to: key.End()}}
 	f.Add(byte(0), q.append([]byte{0, 1}, ident.ID{}))
 	f.Add(byte(1), Query{Shelf: key.Shelf(), To: never, Step: 60}.append([]byte{0, 1, fetches, byte(local)}))
@@ -473,11 +478,10 @@ func FuzzMessages(f *testing.F) {
 type opaque struct{}
 
 func (opaque) Add([]Row) ([]byte, error)                       { return nil, wire.ErrMalformed }
+func (opaque) Join([]Row) ([]byte, error)                      { return nil, wire.ErrMalformed }
 func (opaque) Over([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
 func (opaque) Best([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
-func (opaque) Reopen([]byte) []byte                            { return nil }
-func (opaque) Late(Row) ([]Part, bool)                         { return nil, false }
-func (opaque) Graft(Row, []Row) (Row, error)                   { return Row{}, wire.ErrMalformed }
+func (opaque) Reopen([]byte, int64) []byte                     { return nil }
 func (opaque) Split([]byte) (none [Slices][]byte, _ error) {
 	return none, wire.ErrMalformed
 }

@@ -31,7 +31,7 @@ type entry struct {
 	weight uint64
 	// unsent has the bit of each tie whose peer lacks the row, and unsure of each whose peer is to be asked.
 	unsent, unsure uint8
-	// given is set if the row came through Put or is a sum that the node has made of late rows, and taken once another node has had it.
+	// given is set if the row came through Put, and taken once another node has had it.
 	given, taken bool
 	// entrusted is set if it came from a node that was stopping.
 	entrusted bool
@@ -53,7 +53,7 @@ func (e *entry) owe(bits uint8) {
 }
 
 func (sh *shelf) memory() int {
-	const shelfBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 176, 56, 96, 144, 40, 192
+	const shelfBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 176, 64, 104, 144, 40, 192
 	bytes := shelfBytes + cap(sh.rows)*entryBytes + len(sh.summed)*summedBytes
 	for _, t := range sh.ties {
 		bytes += tieBytes + cap(t.named)*peerBytes + (len(t.covered)+7)/8*coveredBytes
@@ -113,13 +113,6 @@ func (sh *shelf) runs(yield func([]entry) bool) {
 	}
 }
 
-// of returns the rows of one period.
-func (sh *shelf) of(p Period) []entry {
-	from, _ := sh.search(Key{Period: p})
-	rows := sh.rows[from:]
-	return rows[:sort.Search(len(rows), func(i int) bool { return rows[i].Period != p })]
-}
-
 // find returns a row's entry or nil. It is valid until the shelf next changes.
 func (sh *shelf) find(key Key) *entry {
 	if at, ok := sh.search(key); ok {
@@ -147,7 +140,6 @@ func (s *Service) keep(sh *shelf, row Row) *entry {
 	e := s.index(sh, row)
 	if e != nil {
 		s.Store.Put(row)
-		s.noteTie(Key{Source(sh.name), row.Period}, row)
 	}
 	return e
 }
@@ -158,9 +150,6 @@ func (s *Service) index(sh *shelf, row Row) *entry {
 	}
 	delete(s.unreadable.keys, row.Key)
 	s.noteChange(row.Key)
-	if g := s.grafts.of[row.Key]; g != nil && g.displaced != nil { // The rows that it was kept for may be back.
-		g.dueAt = min(g.dueAt, s.Now.Mono)
-	}
 	at, ok := sh.search(row.Key)
 	if !ok {
 		sh.rows = slices.Insert(sh.rows, at, entry{Key: row.Key})
@@ -168,10 +157,7 @@ func (s *Service) index(sh *shelf, row Row) *entry {
 	e := &sh.rows[at]
 	e.weight, e.unsent, e.unsure, e.taken, sh.summedTo = row.Weight, 0, 0, false, min(sh.summedTo, row.Start)
 	e.unproven, e.safe, e.proof = unprovenBeats, false, noProof
-	if e.owe(math.MaxUint8); row.takesGrafts() { // It may outweigh the parts that this node has.
-		below := s.held(row.below())
-		below.summedTo = min(below.summedTo, row.Start)
-	}
+	e.owe(math.MaxUint8)
 	return e
 }
 

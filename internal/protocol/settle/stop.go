@@ -31,6 +31,10 @@ type company struct {
 	// overdue is set from keepersReplyIn after Pass, and on a strained node stalled from twice that.
 	overdue, stalled bool
 	movedAt          time.Duration
+	// began is the wall time of Stop.
+	began time.Duration
+	// givenUp are the floors of takers with as much room as this node.
+	givenUp floors
 }
 
 // isScaleIn reports whether so many go that to try the keepers in turn would take seconds.
@@ -42,8 +46,6 @@ type parting struct {
 	holders []holder
 	// vouched is set once one of those has said that it stays, and handed also once another peer has taken all of the shelf.
 	vouched, handed bool
-	// givenUp is the time up to which a taker with as much room as this node has evicted its rows.
-	givenUp int64
 	// refusals counts the takers that have turned out to be goers.
 	refusals int32
 	// unsaving are those whose disks have failed to take it.
@@ -70,7 +72,7 @@ func (s *Service) Stop() {
 	if s.stopping {
 		return
 	}
-	s.stopping = true
+	s.stopping, s.company.began = true, s.Now.Wall
 	for _, sh := range s.shelves {
 		for _, t := range sh.ties {
 			s.withdraw(t)
@@ -151,8 +153,9 @@ func (s *Service) mayBeLast(sh *shelf, e *entry) bool {
 	return !s.keepersStay(sh) && (!s.isFresh(e) || !s.Link.Strained())
 }
 
+// isFresh goes by the stop's beginning, so that a row which it has left to others is not missed at its end.
 func (s *Service) isFresh(e *entry) bool {
-	return e.Level <= Live && time.Duration(e.End())*time.Second > s.Now.Wall-freshFor
+	return e.Level <= Live && time.Duration(e.End())*time.Second > s.company.began-freshFor
 }
 
 // Stranded returns the rows that a stopping node cannot show to be on the disk of a peer that stays, and that no peer can make again.
@@ -167,7 +170,7 @@ func (s *Service) Stranded() (keys []Key) {
 		for i := range sh.rows {
 			switch e := &sh.rows[i]; {
 			case e.proof == bequeathed, s.mayBeRefused(e.Key):
-			case s.evictedWith(e.Key) <= sh.givenUp && (e.taken || !e.given):
+			case s.isBelow(s.company.givenUp, e.Key) && (e.taken || !e.given):
 			case e.Level == Process && sh.vouched && e.safe:
 			case e.Level != Process && (sh.vouched || s.isFresh(e)):
 			default:
@@ -185,6 +188,9 @@ func (s *Service) MovedAt() time.Duration { return s.company.movedAt }
 func (s *Service) isOnlyCopy(e *entry) bool {
 	return !e.safe && e.Level == Process && (e.entrusted || s.isOwn(e))
 }
+
+// isLeftHere reports whether a stopping node has left a process's row with this one, and no other is known to have it.
+func (e *entry) isLeftHere() bool { return e.Level == Process && e.entrusted && !e.taken }
 
 // Stays tells a stopping node of a peer that has joined, and is not stopping.
 func (s *Service) Stays(p link.Peer) {

@@ -35,10 +35,12 @@ type Store interface {
 	// Delete drops a row.
 	Delete(Key)
 	// Excess returns by how many bytes the rows are over the store's ceiling, counting every Put and Delete so far.
-	// While it is positive, the node deletes its oldest rows.
+	// While it is positive, the node evicts rows.
 	Excess() int64
 	// Capacity returns that ceiling.
 	Capacity() int64
+	// Size returns how much of it a row takes.
+	Size(Key) int64
 }
 
 // Lag is how far a store's disk is behind its Puts.
@@ -126,12 +128,16 @@ func (m *Memory) Delete(key Key) {
 // Capacity implements Store.
 func (m *Memory) Capacity() int64 { return cmp.Or(m.Ceiling, math.MaxInt64) }
 
+// Size implements Store.
+func (m *Memory) Size(key Key) int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return int64(len(m.rows[key].Body))
+}
+
 // Excess implements Store.
 func (m *Memory) Excess() int64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.Ceiling == 0 {
-		return 0
-	}
-	return m.bytes - m.Ceiling
+	return m.bytes - m.Capacity()
 }

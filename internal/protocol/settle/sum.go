@@ -3,6 +3,7 @@ package settle
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // A job makes at most maxSums sums, and begins no other once it has read sumBytes.
@@ -15,24 +16,52 @@ type sum struct {
 	Row
 	parts []Key
 
-	// displaced has what displacedBy returns for each row that is made.
-	made, displaced []Row
-	missed          misses
-	err             error
-	done            bool
+	made   []Row
+	missed misses
+	err    error
+	done   bool
 }
 
 // rolledInto returns the key of the hour or day that a row is part of, if its shelf makes one. Caches make none.
 // Hours are what a row becomes before its minutes expire, and days spare the reader of a month.
 func (k Key) rolledInto() (Key, bool) {
-	name, span := k.Shelf(), max(k.Span+1, Hour)
-	if name.copies() == 1 || name.Level > History || span > Day || span == Day && name.Level == Cluster {
+	switch name, span := k.Shelf(), max(k.Span+1, Hour); {
+	case name.copies() == 1 || name.Level > History || span > Day:
 		return Key{}, false
+	case name.Level == Cluster:
+		return k.hour(), span == Hour
+	case k.isInterim():
+		return k.bookedHour(), true
+	case name.Level == History:
+		return Key{Source: Source(name), Period: k.In(span)}, true
+	case span == Day:
+		return Key{Source: k.Source, Period: k.In(Day)}, true
 	}
-	if name.Level == History {
-		k.Source = Source(name)
+	return k.bookedHour(), true
+}
+
+// lastRollUp is how many seconds after an hour's end the fleet's minutes are added up, shortly before they expire.
+// As a rule their hour has long come from below, but the rows there may have been lost.
+const lastRollUp = int64((MinutesFor - 10*time.Minute) / time.Second)
+
+// eachSum yields the keys of the sums that a shelf makes of a row, and the cutoff from which it makes each.
+func (sh *shelf) eachSum(k Key, yield func(sum Key, dueAt int64)) {
+	if key, ok := k.rolledInto(); ok {
+		yield(key, key.dueAt())
 	}
-	return Key{k.Source, k.In(span)}, true
+	if key := k.bookedHour(); k.Level == Fleet && k.Span == Minute {
+		yield(key, key.End()+lastRollUp)
+	}
+	if !sh.first || sh.name.Level >= History || k.Span == Day {
+		return
+	}
+	above := Key{Source(sh.name), k.Period, k.Booked}
+	if above.isInterim() && k.Level == Process {
+		yield(above.bookedHour(), above.bookedHour().dueAt())
+	}
+	if !above.isInterim() || above.isBackfill() { // Any other dated write has gone up in its minute.
+		yield(above, above.dueAt())
+	}
 }
 
 // sums returns what is left to add up of a shelf: each row whose parts outweigh it.
@@ -41,26 +70,21 @@ func (s *Service) sums(sh *shelf) (sums []*sum) {
 	if sh.summedTo == cutoff {
 		return nil
 	}
-	isDue := func(p Period) bool { return sh.summedTo < p.End() && p.End() <= cutoff }
 	into := func(e *entry, add func(Key)) {
-		if e.Start+Day.Seconds() <= sh.summedTo {
+		if max(e.Start, e.Booked.period().Start)+Day.Seconds() <= sh.summedTo {
 			return
 		}
-		if key, ok := e.rolledInto(); ok && isDue(key.Period) {
-			add(key)
-		}
-		if sh.first && sh.name.Level < History && e.Span < Day && isDue(e.Period) {
-			add(Key{Source(sh.name), e.Period})
-		}
+		sh.eachSum(e.Key, func(sum Key, dueAt int64) {
+			if sh.summedTo < dueAt && dueAt <= cutoff {
+				add(sum)
+			}
+		})
 	}
 	weights, due := map[Key]uint64{}, map[Key]*sum{}
 	for i := range sh.rows {
 		into(&sh.rows[i], func(key Key) { weights[key] += sh.rows[i].weight })
 	}
 	for key, weight := range weights {
-		if key.Source == Source(sh.name) {
-			s.noteParts(key, weight)
-		}
 		// A block's sum becomes several rows, and to hold one says nothing of the others.
 		held := key.Level != Block && s.held(key.Shelf()).weight(key) >= weight
 		if !held && sh.summed[key] < weight && (key.Level == Process || !s.expired(key)) {
@@ -104,11 +128,7 @@ func (s *Service) sum(due func(*shelf) []*sum) {
 			store.CatchUp()
 		}
 		for i, bytes := 0, 0; i < len(job) && bytes < sumBytes; i++ {
-			m := job[i]
-			bytes += m.make(store, figures)
-			for _, row := range m.made {
-				m.displaced = append(m.displaced, displacedBy(row, store, figures))
-			}
+			bytes += job[i].make(store, figures)
 		}
 	}, func() {
 		s.summing = false
@@ -132,10 +152,13 @@ func (m *sum) make(store Store, figures Figures) (bytes int) {
 	for _, row := range rows {
 		made.Weight, bytes = made.Weight+row.Weight, bytes+len(row.Body)
 	}
-	if m.Span == rows[0].Span {
-		made.Body, m.err = figures.Add(rows)
-	} else {
+	switch {
+	case m.Level == History || m.Span == Day:
 		made.Body, m.err = over(figures, rows, func(k Key) Period { return k.In(m.Span - 1) }, nil)
+	case m.Level == rows[0].Level:
+		made.Body, m.err = figures.Join(rows)
+	default:
+		made.Body, m.err = figures.Add(rows)
 	}
 	if m.err != nil || m.Level != Block {
 		m.made = []Row{made}
@@ -159,7 +182,7 @@ func over(figures Figures, rows []Row, part func(Key) Period, metrics []string, 
 	}
 	var parts []Row
 	for len(rows) > 0 {
-		best, n := Row{Key: Key{Source(rows[0].Shelf()), part(rows[0].Key)}}, 0
+		best, n := Row{Key: Key{Source: Source(rows[0].Shelf()), Period: part(rows[0].Key)}}, 0
 		for ; n < len(rows) && part(rows[n].Key) == best.Period; n++ {
 			best.Weight += rows[n].Weight
 		}
@@ -184,7 +207,7 @@ func (s *Service) summed(m *sum) {
 		m.made = nil
 		s.expiry.failed++
 	}
-	for i, row := range m.made {
+	for _, row := range m.made {
 		if row.Level != Process && !s.hasRoomFor(row.Key) {
 			continue
 		}
@@ -198,10 +221,8 @@ func (s *Service) summed(m *sum) {
 				s.sendLateHour(sh, e)
 			}
 		default:
-			e.given = row.takesGrafts() && hasLateRows(s.Figures, row)
 			s.offer(sh)
 		}
-		s.noteDisplaced(m.displaced[i], row)
 	}
 	if m.Level == Block || s.held(m.Shelf()).weight(m.Key) < m.Weight {
 		if m.shelf.summed == nil {

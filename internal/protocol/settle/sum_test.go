@@ -13,14 +13,16 @@ func loseDisks(nodes []*testNode) {
 	}
 }
 
-// writeLate has a node take a write that is dated to the first minute.
+// writeLate has a node take a write that is dated to the first minute, and booked after that.
 func (n *testNode) writeLate(weight uint64) { n.writeLateTo(int64(testStart/time.Second), weight) }
 
 func (n *testNode) writeLateTo(second int64, weight uint64) {
 	f := n.fleet
 	write := uint32(len(f.written))
-	late := Row{Key: OwnKey(n.ID, n.boot+write, testEpochs, testEpochs.At(time.Duration(second)*time.Second)), Weight: weight, Body: encodeWrites([]uint32{write, write | named})}
-	f.late[write|named], f.written = late.Part(), append(f.written, late.Start)
+	late := Row{Key: OwnKey(n.ID, n.boot+write, testEpochs, testEpochs.At(time.Duration(second)*time.Second)), Weight: weight, Body: encodeWrites([]uint32{write})}
+	confirmed := Period{Start: max(late.End(), int64(f.now.Wall/time.Second))}.In(Minute)
+	late.Key, f.written = DatedKey(late.Source, late.Period, confirmed), append(f.written, late.Start)
+	n.log[late.Key] = late
 	n.service.Put(late)
 }
 

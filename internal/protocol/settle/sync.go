@@ -46,14 +46,13 @@ type tie struct {
 	sending *link.Transfer
 }
 
-// reset forgets what a keeper has. Its next check will show that for the rows up to a cutoff,
-// but for a new sum of late rows: the keeper's copy may have others that weigh the same.
+// reset forgets what a keeper has. Its next check will show that for the rows up to a cutoff.
 func (sh *shelf) reset(t *tie, cutoff int64) {
 	t.checked, t.covered = false, nil
 	for i := range sh.rows {
 		e := &sh.rows[i]
 		e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
-		if e.End() > cutoff || e.given && !e.taken && e.isSum() {
+		if e.End() > cutoff {
 			e.owe(t.bit)
 		}
 	}
@@ -76,12 +75,12 @@ func (s *Service) inStep(sh *shelf, cutoff int64) bool {
 func (s *Service) sendsOneCopy() bool { return s.Link.Strained() || s.Link.Narrow() }
 
 // isUrgent reports whether a row goes to a keeper before its period has ended. A process's row goes to two other nodes,
-// so that it outlives the loss of two disks, and a strained node sends only its own. Any other row goes to the first keeper, and but for strain from there
-// to the second, which is in another region: a reader may already rely on it.
-// A stopping one sends all, since a row's process may have gone before it.
+// so that it outlives the loss of two disks. A strained node sends only its own, and its keeper passes that on a second later (own.go).
+// Any other row goes to the first keeper, and but for strain from there to the second, which is in another region: a reader may already rely on it.
+// A stopping one sends all, since a row's process may have gone before it. For the same reason its taker passes them on at once.
 func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	switch {
-	case s.stopping:
+	case s.stopping, e.isLeftHere():
 		return true
 	case e.Level != Process:
 		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first || sh.first && e.Level != Answer && !s.sendsOneCopy())
@@ -95,6 +94,12 @@ func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 // skips reports whether a stop has no time for a row, which has other keepers.
 func (s *Service) skips(sh *shelf, e *entry) bool {
 	return s.stopping && s.Link.Strained() && !s.mayBeLast(sh, e)
+}
+
+// lacksSecondCopy reports whether all the keepers that a shelf is tied to may lack a process's row. No node can make such a row again,
+// so it does not wait for a keeper that may only be restarting.
+func (sh *shelf) lacksSecondCopy(e *entry) bool {
+	return e.Level == Process && !slices.ContainsFunc(sh.ties, func(t *tie) bool { return (e.unsent|e.unsure)&t.bit == 0 })
 }
 
 // awaitsMinutes reports whether a row is a process's hour, of which a peer may lack a minute that it would take. If only the hour
@@ -151,7 +156,7 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 		case e.End() > due && !s.isUrgent(sh, t, e):
 		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
 			q.rows = append(q.rows, Row{Key: e.Key})
-		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent):
+		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent || sh.lacksSecondCopy(e)):
 			q.offers = append(q.offers, Row{Key: e.Key, Weight: e.weight})
 		default:
 			left = true
@@ -202,6 +207,7 @@ func (s *Service) addCheck(sh *shelf, q *request) {
 	}
 	q.flags |= checks
 	_, c.digest = sh.digests(c)
+	c.lag = s.lag()
 }
 
 // serveSync takes a peer's rows, whether or not this node is a keeper, and says which others it wants.
@@ -225,15 +231,13 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 		s.replyNow(from.Peer, s.replyHeadAs(id, false))
 		return
 	}
+	if q.shelf.Level == Group || q.shelf.Level == History {
+		s.followLag(q.check.lag)
+	}
 	for _, row := range q.rows {
-		later := func() {
-			if s.takeRow(row, q, back) && s.held(q.shelf).first && !s.Link.Strained() {
-				s.offer(s.held(q.shelf))
-			}
-		}
-		if (q.flags&stops != 0 || !s.compareFirst(row, later)) && s.takeRow(row, q, back) { // A stop is told only of rows that are saved.
+		if s.takeRow(row, q, back) {
 			sh = s.held(q.shelf)
-			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.sendsOneCopy() {
+			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.Link.Narrow() {
 				passesOn = true
 				s.passOn(row)
 			}
@@ -246,7 +250,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	} else if passesOn && !s.Link.Strained() {
 		s.offer(sh)
 	}
-	a := &response{floor: s.expiry.floor, capacity: s.capacityBits(), wanted: make([]byte, (len(q.offers)+7)/8)}
+	a := &response{floors: s.room.floors, capacity: s.capacityBits(), wanted: make([]byte, (len(q.offers)+7)/8)}
 	if lag == Prompt {
 		a.flags |= prompt
 	}
@@ -255,7 +259,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 			a.wanted[i/8] |= 1 << (i % 8)
 		}
 	}
-	if sh.markHeavier(q, a); q.flags&checks != 0 {
+	if q.flags&checks != 0 {
 		s.serveCheck(from, sh, back, q, a)
 	}
 	if q.flags&stops != 0 {
@@ -278,7 +282,6 @@ func (s *Service) takeRow(row Row, q *request, back *tie) bool {
 	if e.entrusted = q.flags&stops != 0; !back.cut {
 		e.unsent &^= back.bit
 	}
-	s.noteTie(row.Key, row)
 	return true
 }
 
@@ -340,10 +343,10 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 		sh.reset(t, s.compared(sh.name))
 	}
 	if s.stopping && a.capacity >= s.capacityBits() {
-		sh.givenUp = max(sh.givenUp, a.floor)
+		s.company.givenUp.raise(a.floors)
 	}
 	if a.capacity >= s.capacityBits()+roomierBits {
-		s.expiry.roomierUntil = s.Now.Mono + roomierLasts
+		s.room.roomierUntil = s.Now.Mono + roomierLasts
 	}
 	if r.boot != t.boot {
 		t.boot, t.covered = r.boot, nil
@@ -359,7 +362,7 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 		if e := sh.find(row.Key); e != nil && e.weight <= row.Weight {
 			e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
 			if i >= len(q.offers) && s.speaksFor(a, e) {
-				s.take(sh, e)
+				s.take(sh, e, a.floors)
 				e.unproven = unprovenBeats
 				s.prove(e, q, a)
 			}
@@ -376,7 +379,6 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	} else if q.flags&checks != 0 {
 		t.covered = nil
 	}
-	s.noteHeavier(sh, q, a)
 	s.delivered(sh, t, q, a)
 	t.due, s.sender.due = s.stopping || r.flags&busy == 0, true
 	if a.flags&renames != 0 {
@@ -407,7 +409,7 @@ func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64, haste bool) {
 
 // speaksFor reports whether a peer that has been sent a row, or has not asked for it, thereby has it.
 func (s *Service) speaksFor(a *response, e *entry) bool {
-	return a.flags&unsaved == 0 && s.evictedWith(e.Key) > a.floor && !s.mayBeRefused(e.Key)
+	return a.flags&unsaved == 0 && !s.isBelow(a.floors, e.Key) && !s.mayBeRefused(e.Key)
 }
 
 // delivered acts on the rows that a keeper is known to have: it reports the node's own, and drops others' if it may.
@@ -416,7 +418,7 @@ func (s *Service) delivered(sh *shelf, t *tie, q *request, a *response) {
 	for i := range sh.rows {
 		if e := &sh.rows[i]; has(e) {
 			if s.prove(e, q, a); !e.taken {
-				s.take(sh, e)
+				s.take(sh, e, a.floors)
 			}
 		}
 	}

@@ -142,19 +142,6 @@ func (m *Machine) seesFleetStop() bool {
 	return !m.exit.forGood && (few || total.Majority(stopping, max(m.host.Fleet.Expected(), len(m.handOver.heirs)+1)))
 }
 
-// MissesPeers reports whether a stop has heard nothing from most of the peers that were lately running.
-func (m *Machine) MissesPeers() bool {
-	silent, others := 0, 0
-	for _, to := range m.handOver.heirs {
-		if to.missed && to.heardAt == 0 && !m.host.Fleet.IsAway(to.ID) {
-			silent++
-		} else if to.company {
-			others++
-		}
-	}
-	return silent > others
-}
-
 func (h *handOver) hasStayer() bool {
 	return slices.ContainsFunc(h.heirs, func(to *heir) bool { return to.stays && !to.closed })
 }

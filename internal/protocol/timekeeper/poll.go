@@ -15,8 +15,8 @@ const (
 	// A node with cause for doubt polls pollPeers, and judges after pollTakes. The gaps double up to slowestPoll.
 	pollPeers              = 4
 	pollTakes, slowestPoll = 500 * time.Millisecond, 5 * time.Second
-	// A new process makes up to firstPolls before it is counted. They also measure its round trips to the regions.
-	firstPolls = 8
+	// A new process that finds peers silent makes up to firstPolls before it is counted, since they may drop what its clock has stamped.
+	firstPolls = 2
 	// Any other node that is left out asks one peer every spotCheck, since a late total is seldom its clock's fault.
 	spotCheck = 10 * time.Second
 	// At most maxWitnesses replies are remembered, for witnessLasts before the newest.
@@ -208,7 +208,7 @@ func (k *Keeper) questionsClock(late time.Duration) bool {
 	case slices.ContainsFunc(k.witnesses, func(w witness) bool { return !w.agrees && w.at+witnessLasts > k.now.Mono }):
 		return true
 	case k.counted == 0:
-		return k.polls < firstPolls
+		return k.polls < firstPolls && k.host.Contacts.HasLost()
 	}
 	// A clock that is far off gets no acknowledgement. Nor does a node that is cut off, so that is worth one poll.
 	return k.agreedAt < late-lateTotal && k.polledAt < late && !k.host.Link.KeepsPausing()
@@ -218,7 +218,7 @@ func (k *Keeper) questionsClock(late time.Duration) bool {
 func (k *Keeper) spotCheck() time.Duration {
 	switch {
 	case k.spotAt == 0:
-		k.spotAt = k.now.Mono + time.Duration(1+ident.Mix(k.host.Link.Self().ID.Node, uint64(k.host.Boot), uint64(k.counted))%uint64(spotCheck))
+		k.spotAt = max(k.now.Mono, k.owedAt) + time.Duration(1+ident.Mix(k.host.Link.Self().ID.Node, uint64(k.host.Boot), uint64(k.counted))%uint64(spotCheck))
 	case k.now.Mono >= k.spotAt:
 		k.spotAt, k.host.Link.Vouched = k.now.Mono+spotCheck, k.Vouched()
 		k.askTheTime(1)

@@ -57,6 +57,8 @@ type Contacts interface {
 	Alone() bool
 	// Representative draws a peer that stands for the fleet.
 	Representative() (link.Peer, bool)
+	// HasLost reports whether any has been found silent.
+	HasLost() bool
 }
 
 // Writes are those that the node has confirmed for an epoch. First and Last are readings of the oscillator.
@@ -76,11 +78,16 @@ type Keeper struct {
 	left anchor
 	// fleet is how many nodes were in the last majority's total that this one was in.
 	fleet int
+	// owedAt is when a new process should have had a total that counts it.
+	owedAt time.Duration
 	evidence
 }
 
 // New returns a keeper whose clock no peer has confirmed.
-func New(h Host) *Keeper { return &Keeper{host: h, now: h.Now, machine: *h.Now} }
+func New(h Host) *Keeper {
+	owedAt := h.Now.MonoAt(h.Epochs.Close(h.Epochs.At(h.Now.Wall) + 1))
+	return &Keeper{host: h, now: h.Now, machine: *h.Now, owedAt: owedAt}
+}
 
 // Advance takes a reading of the clocks, and sets Host.Now.
 func (k *Keeper) Advance(now clock.Time) {

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"log/slog"
 	"strings"
 	"testing"
 
@@ -54,5 +55,21 @@ func TestOnlyTheMeaningOfRulesAndReceiversChoosesTheLot(t *testing.T) {
 	}
 	if lot(strings.Replace(text, "1", "2", 1), "http://a.test", "http://b.test") == usual || lot(text, "http://a.test") == usual {
 		t.Error("other settings are in the same lot")
+	}
+}
+
+func TestARuleThatDoesNotNameItsQuietCounterGetsAWarning(t *testing.T) {
+	for expr, want := range map[string]bool{
+		`min(rate(X[1m])) < 5`: true, `5 > avg by (region) (rate(X[1m]))`: true, `count(rate(X[1m]) == 0) > 0`: true, `lowest < 5`: true, `min(each) < 5`: true,
+		`sum by (route) (rate(X[1m])) < 5`: false, `sum(rate(X[1m])) < 5`: false, `bottomk(3, rate(X[1m]) < 5)`: false, `each < 5`: false,
+		`min(rate(X[1m])) > 5`: false, `count(rate(X[1m]) > 5) < 3`: false, `min(peerstat_fleet_mean) < 5`: false,
+	} {
+		rules := `{record: each, expr: 'rate(X[1m])'}, {record: lowest, expr: 'min(each)'}, {alert: A, expr: '` + expr + `'}`
+		c, err := Load(Flags{Rules: []string{testtool.File(t, "groups: [{name: g, rules: ["+strings.ReplaceAll(rules, "X", "peerstat_fleet_total")+"]}]")}})
+		testtool.Must(t, err)
+		var logged strings.Builder
+		if c.Warn(slog.New(slog.NewTextHandler(&logged, nil))); strings.Contains(logged.String(), "alert=A") != want {
+			t.Errorf("for %s the log has %q", expr, &logged)
+		}
 	}
 }

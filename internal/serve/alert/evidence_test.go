@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"peerstat/internal/agent"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/testtool"
 )
 
@@ -342,5 +344,62 @@ func TestTheLastWordIsTheTruthAfterLongFaults(t *testing.T) {
 				break
 			}
 		}
+	}
+}
+
+// Seven nodes of nine crash and start again in every epoch.
+func TestAlertsGoOnWhileMostNodesKeepRestarting(t *testing.T) {
+	w := newWorld(t, 9)
+	w.machines[8].slow = []string{"/a"}
+	w.until(12)
+	w.expect("9 firing /a")
+	for _, m := range w.machines[2:] {
+		m.idle, m.slow = true, nil
+	}
+	w.machines[0].slow = []string{"/b"}
+	w.until(40)
+	if heard := fmt.Sprint(w.heard); !strings.Contains(heard, "firing /b") || strings.Contains(heard, "resolved") {
+		t.Errorf("the webhook has heard %s", heard)
+	}
+}
+
+func TestARestartOfMostNodesRaisesNothing(t *testing.T) {
+	w := newWorld(t, 9)
+	config := w.config(`{alert: Low, expr: slow}`)
+	w.each(func(m *machine) { m.use(config) })
+	w.until(10)
+	for _, m := range w.machines[2:] {
+		m.idle = true
+	}
+	w.allSlow("low traffic")
+	w.run(2)
+	w.each(func(m *machine) { m.idle, m.slow = false, nil })
+	w.run(5)
+	w.expect()
+}
+
+func TestAPageFromAClockThatWasAheadIsResolved(t *testing.T) {
+	for name, isAhead := range map[string]func(*machine) bool{
+		"on a cut-off site": func(m *machine) bool { return m.region == "sin" },
+		"on all nodes":      func(*machine) bool { return true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 9)
+			w.until(10)
+			w.each(func(m *machine) { m.down = !isAhead(m) })
+			w.epoch += 360
+			w.allSlow("/a")
+			w.run(15)
+			w.epoch -= 360
+			w.each(func(m *machine) {
+				m.down, m.slow, m.idle = false, nil, isAhead(m) // A step of the clock counts as a restart.
+				m.answers = slices.DeleteFunc(m.answers, func(a agent.Answer) bool { return a.Epoch > w.epoch })
+			})
+			w.run(1)
+			w.each(func(m *machine) { m.idle = false })
+			if w.run(15); w.lastWord() != "resolved" || len(w.heard) > 1+summary.Winners {
+				t.Errorf("the webhook has heard %q", w.heard)
+			}
+		})
 	}
 }

@@ -55,8 +55,8 @@ func (s *sender) inherit(past answers) *state.State {
 		dropResolved(s.unshared, a)
 	}
 	for _, kept := range s.unshared {
-		if age := past[len(past)-1].Epoch - kept.Seen; age >= 0 && age <= s.epochs(retryFor) {
-			inherited.Adopt(kept)
+		if now := past[len(past)-1].Epoch; now-kept.Seen <= s.epochs(retryFor) {
+			inherited.Adopt(kept.NoLaterThan(now))
 		}
 	}
 	clear(s.unshared)

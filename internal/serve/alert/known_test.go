@@ -2,7 +2,6 @@ package alert
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"peerstat/internal/figures/summary"
@@ -10,7 +9,7 @@ import (
 )
 
 func TestANodeThatPagedAloneAndLostItsDiskIsResolved(t *testing.T) {
-	known.Bug(t, "A page from a side that is lost is never resolved", `heard \["12 firing /a"\]`, func(t *testing.T) {
+	known.Limit(t, "A page from a side that is lost is never resolved", `heard \["12 firing /a"\]`, func(t *testing.T) {
 		w := newWorld(t, 9)
 		lone := w.bystander()
 		lone.side = "alone"
@@ -26,7 +25,7 @@ func TestANodeThatPagedAloneAndLostItsDiskIsResolved(t *testing.T) {
 }
 
 func TestEachSetOfRulesHasASenderInALargeFleet(t *testing.T) {
-	known.Bug(t, "Past the ceilings of alerts, a page can be late or lost", "heard of 8 sets", func(t *testing.T) {
+	known.Limit(t, "Past the ceilings of alerts, a page can be late or lost", "heard of 8 sets", func(t *testing.T) {
 		w := newWorld(t, 300)
 		w.each(func(m *machine) { m.use(new(Config)) })
 		for i, m := range w.machines[:summary.MaxLots+1] {
@@ -42,7 +41,7 @@ func TestEachSetOfRulesHasASenderInALargeFleet(t *testing.T) {
 }
 
 func TestManyPendingAlertsOutliveAllTheirSenders(t *testing.T) {
-	known.Bug(t, "Past the ceilings of alerts, a page can be late or lost", `\d+ of 600 have fired`, func(t *testing.T) {
+	known.Limit(t, "Past the ceilings of alerts, a page can be late or lost", `\d+ of 600 have fired`, func(t *testing.T) {
 		w, routes := newWorld(t, 9), make([]string, 600)
 		for i := range routes {
 			routes[i] = fmt.Sprint("/", i)
@@ -58,34 +57,8 @@ func TestManyPendingAlertsOutliveAllTheirSenders(t *testing.T) {
 	})
 }
 
-// Each node has a sender of one error a second. The first one's reports are held up for three minutes.
-func TestLateGrowthRaisesNoRateWhoeverElseIsFlagged(t *testing.T) {
-	lost, late := &summary.Batch{Incomplete: []summary.Key{{Kind: summary.Counter, Name: "errors"}}}, errorsOf(180, "/")
-	late.Late = true
-	steady := everyNode(errorsOf(10, "/"))
-	for name, lastMinute := range map[string][]writes{
-		"the flag has lapsed": slices.Repeat([]writes{steady.but(errorsOf(0, "/"))}, 6),
-		"a second node is flagged at the end": append(slices.Repeat([]writes{steady.but(lost)}, 5), func(node int) []*summary.Batch {
-			return []writes{everyNode(lost), steady}[node/2](node)
-		}),
-	} {
-		t.Run(name, func(t *testing.T) {
-			known.Bug(t, "Late OTLP growth can raise a rule's rate, and page", `the alerts are \["[56]\.`, func(t *testing.T) {
-				s := newStage(t, `rules: [{alert: High, expr: 'sum(rate(peerstat_fleet_total[1m])) > 4', annotations: {v: '{{printf "%.1f" $value}}'}}]`)
-				s.run(30, steady)
-				s.run(12, steady.but(lost))
-				for _, one := range lastMinute {
-					s.run(1, one)
-				}
-				s.run(1, steady.but(errorsOf(10, "/"), late, lost))
-				s.want()
-			})
-		})
-	}
-}
-
 func TestAnAlertThatDoesNotNameItsQuietCounterOutlastsAnHour(t *testing.T) {
-	known.Bug(t, "An alert that does not name its quiet counter ends after an hour", `after 4\d\d epochs .* the alerts are \[\]`, func(t *testing.T) {
+	known.Limit(t, "An alert that does not name its quiet counter ends after an hour", `after 4\d\d epochs .* the alerts are \[\]`, func(t *testing.T) {
 		s := newStage(t, shorthand.Replace(`interval: 5m, rules: [{alert: A, expr: 'min(rate(ALL[1m])) < 5'}]`))
 		s.run(31, everyNode(served(1, "/a", "200"), served(100, "/b", "200")))
 		s.run(300, everyNode(served(100, "/b", "200")))

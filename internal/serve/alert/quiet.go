@@ -5,12 +5,14 @@ package alert
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"peerstat/internal/figures/query"
 	"peerstat/internal/serve/alert/state"
@@ -99,4 +101,36 @@ func (e *evaluation) holdsWith(ctx context.Context, r *rule, quiet promquery.Qui
 	// Any other error comes from the added series, which were then not those of the alerts.
 	holds, _ := e.alertsOf(ctx, r, samples, at)
 	return holds, ctx.Err()
+}
+
+// addTotal notes what a rule does with a selector of totals, given whether those are a blend of several already.
+func (r *reach) addTotal(inner parser.Node, path []parser.Node, blends bool) {
+	compared := false
+	for _, outer := range slices.Backward(path) {
+		switch n := outer.(type) {
+		case *parser.AggregateExpr:
+			keepsLabels := n.Op == parser.TOPK || n.Op == parser.BOTTOMK
+			blends = blends || n.Op == parser.MIN || n.Op == parser.AVG || n.Op == parser.QUANTILE || compared && !keepsLabels
+		case *parser.BinaryExpr:
+			if !n.Op.IsComparisonOperator() || compared {
+				break
+			}
+			isBelow, isAbove := n.Op == parser.LSS || n.Op == parser.LTE, n.Op == parser.GTR || n.Op == parser.GTE
+			if compared = n.Op == parser.EQLC || isBelow && n.LHS == inner || isAbove && n.RHS == inner; !compared {
+				return
+			}
+		}
+		inner = outer
+	}
+	r.blends, r.forgets = r.blends || blends, r.forgets || blends && compared
+}
+
+// Warn logs each alerting rule whose alerts do not say which counter has gone quiet, since those cannot be kept for long.
+func (c *Config) Warn(log *slog.Logger) {
+	for _, r := range c.alerts {
+		if r.reach.forgets {
+			log.Warn("this rule's alert does not name the counter that is low, so it ends after an hour if that gets no writes. Keep the counter's labels, as in sum by (route) (rate(...)) < 5",
+				"rules", r.path, "alert", r.Alert)
+		}
+	}
 }

@@ -29,6 +29,8 @@ type reach struct {
 	pinned bool
 	// counts is set if it reads totals.
 	counts bool
+	// blends is set if it takes the least or a middle one of several totals, and forgets if it then holds for a low one without naming it.
+	blends, forgets bool
 }
 
 // needsConverged reports whether a partial answer hides any of its figures.
@@ -67,11 +69,17 @@ func (c *Config) survey(r *rule, met map[*rule]bool) error {
 		case *parser.VectorSelector:
 			back, use := r.Offset+n.OriginalOffset+rangesIn(path), promquery.UseOf(n, path)
 			all.addSelector(back, use)
+			if use.Counts {
+				all.addTotal(n, path, false)
+			}
 			for _, recorder := range c.recorders(n.LabelMatchers) {
 				if err = c.survey(recorder, met); err != nil {
 					return err
 				}
 				all.addRecorded(back, use, recorder.reach)
+				if recorder.reach.counts {
+					all.addTotal(n, path, recorder.reach.blends)
+				}
 			}
 			err = all.pin(n.Timestamp, n.StartOrEnd)
 		}

@@ -280,7 +280,7 @@ func TestLateGrowthRaisesNoRateAboveTheTruth(t *testing.T) {
 		{alert: Whole, expr: 'sum(rate(peerstat_fleet_total[4m])) == 4', annotations: {v: whole}}]`
 	s, steady := newStage(t, rules), everyNode(errorsOf(10, "/"))
 	lost, late := &summary.Batch{Incomplete: []summary.Key{{Kind: summary.Counter, Name: "errors"}}}, errorsOf(180, "/")
-	late.Late = true
+	late.Late, late.Age = true, summary.Age{Least: 1, Most: 18}
 	s.run(30, steady)
 	s.run(18, steady.but(lost))
 	s.run(1, steady.but(errorsOf(10, "/"), late, lost))
@@ -316,7 +316,7 @@ func TestASenderWhoseRangeHasACutResolvesNothing(t *testing.T) {
 
 func TestANodeThatIsShortAllAlongTakesNothingFromLateGrowth(t *testing.T) {
 	lost, late := &summary.Batch{Incomplete: []summary.Key{{Kind: summary.Counter, Name: "errors"}}}, errorsOf(1000, "/")
-	late.Late = true
+	late.Late, late.Age = true, summary.Age{Least: 1, Most: 2}
 	for _, always := range [][]*summary.Batch{nil, {lost}} { // It is dead, or flagged.
 		second := func(batches ...*summary.Batch) writes {
 			return func(node int) []*summary.Batch {
@@ -329,4 +329,60 @@ func TestANodeThatIsShortAllAlongTakesNothingFromLateGrowth(t *testing.T) {
 		s.run(1, second(late, lost))
 		s.want("1000")
 	}
+}
+
+// Each node has a sender of one error a second. The first one's reports are held up for three minutes.
+func TestLateGrowthRaisesNoRateWhoeverElseIsFlagged(t *testing.T) {
+	lost, late := &summary.Batch{Incomplete: []summary.Key{{Kind: summary.Counter, Name: "errors"}}}, errorsOf(180, "/")
+	late.Late, late.Age = true, summary.Age{Least: 1, Most: 18}
+	steady := everyNode(errorsOf(10, "/"))
+	for name, lastMinute := range map[string][]writes{
+		"the flag has lapsed": slices.Repeat([]writes{steady.but(errorsOf(0, "/"))}, 6),
+		"a second node is flagged at the end": append(slices.Repeat([]writes{steady.but(lost)}, 5), func(node int) []*summary.Batch {
+			return []writes{everyNode(lost), steady}[node/2](node)
+		}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, `rules: [{alert: High, expr: 'sum(rate(peerstat_fleet_total[1m])) > 4', annotations: {v: '{{printf "%.1f" $value}}'}}]`)
+			s.run(30, steady)
+			s.run(12, steady.but(lost))
+			for _, one := range lastMinute {
+				s.run(1, one)
+			}
+			s.run(1, steady.but(errorsOf(10, "/"), late, lost))
+			s.want()
+		})
+	}
+}
+
+// One sender is back from a gap of five minutes, just as another's burst comes an epoch late.
+func TestALongGapTakesNothingFromALateBurst(t *testing.T) {
+	gap, burst := errorsOf(300, "/"), errorsOf(1000, "/")
+	gap.Late, gap.Age = true, summary.Age{Least: 1, Most: 30}
+	burst.Late, burst.Age = true, summary.Age{Least: 1, Most: 1}
+	s := newStage(t, `rules: [{alert: A, expr: 'sum(increase(peerstat_fleet_total[1m])) > 0', annotations: {v: '{{$value}}'}}]`)
+	s.run(30, everyNode(errorsOf(0, "/")))
+	s.run(1, func(node int) []*summary.Batch { return [stageNodes][]*summary.Batch{{gap}, {burst}, {}, {}}[node] })
+	s.want("1050")
+}
+
+func TestTheShippedLatencyRuleBridgesEpochsWithNoReading(t *testing.T) {
+	config, err := Load(Flags{Rules: []string{"../../../deploy/prometheus/agent-rules.yml"}})
+	testtool.Must(t, err)
+	latency := func(ms float64) writes {
+		return everyNode(&summary.Batch{Distributions: map[string][]float64{"latency_ms": {ms}}})
+	}
+	s, silence := newStage(t, "rules: []"), everyNode(new(summary.Batch))
+	s.m.use(config)
+	s.run(5, latency(40))
+	s.run(1, latency(900)) // One slow epoch is no page, however long the silence after it.
+	for range 20 {
+		s.run(1, silence)
+		s.want()
+	}
+	for range 3 {
+		s.run(1, latency(900))
+		s.run(5, silence)
+	}
+	s.want("")
 }

@@ -26,6 +26,8 @@ const (
 	// lease is how long Alertmanager keeps an alert firing that nobody repeats, and leaseEpochs the least that is.
 	lease       = 10 * time.Minute
 	leaseEpochs = 12
+	// hookLease is that of a webhook's alert. It outlasts the hour between repeats, and the hour for which an alert may be in doubt.
+	hookLease = 3 * time.Hour
 )
 
 // protocol is one way to tell of alerts.
@@ -93,6 +95,9 @@ func (r receiver) post(ctx context.Context, body []byte) error {
 	req, _ := http.NewRequestWithContext(ctx, http.MethodPost, r.url.String(), bytes.NewReader(body)) // Load has checked the URL.
 	req.Header.Set("Content-Type", "application/json")
 	req.Header.Set("User-Agent", "peerstat")
+	if r.protocol == webhook { // The body stays Alertmanager's, and some receivers take any endsAt there for a resolution.
+		req.Header.Set("Expires", time.Now().Add(hookLease).UTC().Format(http.TimeFormat))
+	}
 	reply, err := client.Do(req)
 	if err != nil {
 		return fmt.Errorf("%s %s: %w", r.flag, r.url.Host, errors.Unwrap(err))

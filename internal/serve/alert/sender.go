@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -28,6 +29,8 @@ const (
 	// After so many failures in a row a sender gives way to others, for handicapFor.
 	maxFailures = 3
 	handicapFor = 10 * time.Minute
+	// restartEpochs is for how many answers in a row most nodes may be starting before rules are evaluated without them.
+	restartEpochs = 3
 	// A note has so many errors, of so many characters.
 	maxErrors, maxErrorLength = 3, 200
 )
@@ -43,6 +46,8 @@ type sender struct {
 	inMinority          bool
 	// cutAt is the last epoch in which it was in a minority.
 	cutAt int64
+	// idleSince is the first of the answers in a row that are mostly idle, or 0.
+	idleSince int64
 
 	// alerts is nil unless the node is a sender, or was one and has yet to hand over.
 	alerts   *state.State
@@ -98,6 +103,7 @@ func (s *sender) use(c *Config) {
 	})
 	if !s.hasWork() {
 		s.Node.Resolve("alert_configs_differ")
+		s.Node.Resolve("alerts_too_many")
 		s.standDown()
 	}
 	s.publish()
@@ -106,8 +112,13 @@ func (s *sender) use(c *Config) {
 // step acts on the newest answer, if that is new. Without one it sends nothing, since others may know better by now.
 func (s *sender) step(ctx context.Context) {
 	a := s.Node.Latest()
-	// Where most nodes have just started, a rule would not hold for lack of figures.
-	if a.Total == nil || a.Epoch == s.seen || a.Total.Idle > a.Total.Counted {
+	if a.Total == nil || a.Epoch == s.seen {
+		return
+	}
+	// A restart of most nodes would look like a fall in traffic. It is waited out, unless they go on restarting.
+	if !isMostlyIdle(a) {
+		s.idleSince = 0
+	} else if s.idleSince = min(cmp.Or(s.idleSince, a.Epoch), a.Epoch); a.Epoch < s.idleSince+restartEpochs {
 		return
 	}
 	// A node that was paused or starved often answers once for itself alone, and is not cut off.
@@ -133,6 +144,9 @@ func (s *sender) step(ctx context.Context) {
 	s.evaluate(ctx, a)
 	s.send(ctx)
 }
+
+// isMostlyIdle reports whether most of an answer's nodes have just started, and so have no figures in it.
+func isMostlyIdle(a agent.Answer) bool { return a.Total.Idle > a.Total.Counted }
 
 // catchUp takes what the side's senders have said, and reports whether the node has to evaluate.
 func (s *sender) catchUp(a agent.Answer) bool {
@@ -195,6 +209,7 @@ func (s *sender) evaluate(ctx context.Context, a agent.Answer) {
 				outcomes[i].Failed, s.broken = true, append(s.broken, fmt.Sprintf("rule %s: %v", r.Alert, err))
 				continue
 			}
+			o.Blind = o.Blind || isMostlyIdle(a)
 			outcomes[i], s.evaluated[r] = o, a.Epoch
 		}
 		s.alerts.Apply(first.id, side, outcomes...)
@@ -279,10 +294,14 @@ func (s *sender) publish() {
 	}
 	s.entry.handicap, s.entry.wasCut = s.seen < s.handicapUntil, s.cutAt != 0 && slices.ContainsFunc(s.config.alerts, s.readsOwnCut)
 	lot := summary.Lot{ID: s.config.lot, Tickets: []uint32{s.entry.ticket()}}
+	leftOut := 0
 	if s.alerts != nil {
 		s.alerts.Errors = brief(append(unsent, s.broken...))
 		lot.Rank, lot.Note = s.alerts.Rank(s.knewMore, s.place), s.alerts.Note(s.room)
+		leftOut = len(s.alerts.Open) - len(state.Read(lot).Open)
 	}
+	s.report(leftOut > 0, "alerts_too_many", "%d pending or firing alerts find no room in the answers, so only the senders know of them, "+
+		"and their `for` starts over if all three are lost. Have the rules give fewer series", leftOut)
 	s.Node.Enter(lot.Pack())
 }
 

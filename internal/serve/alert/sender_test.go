@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/serve/alert/state"
@@ -325,5 +327,29 @@ func TestRandomFaults(t *testing.T) {
 			}
 			w.heard = nil
 		}
+	}
+}
+
+func TestSendersReportAlertsThatFindNoRoom(t *testing.T) {
+	w, routes := newWorld(t, 9), make([]string, 600)
+	for i := range routes {
+		routes[i] = fmt.Sprint("/", i)
+	}
+	for _, c := range []struct{ alerts, reporters int }{{20, 0}, {600, summary.Winners}, {20, 0}} {
+		w.allSlow(routes[:c.alerts]...)
+		w.run(3)
+		if got := w.where(func(m *machine) bool { return m.problems["alerts_too_many"] != "" }); len(got) != c.reporters {
+			t.Errorf("with %d alerts, %d nodes report the problem", c.alerts, len(got))
+		}
+	}
+}
+
+func TestAWebhooksAlertExpiresOnlyAfterItsRepeatIsOverdue(t *testing.T) {
+	w := newWorld(t, 3)
+	w.allSlow("/a")
+	w.until(10)
+	expires, err := http.ParseTime(w.header.Get("Expires"))
+	if left := time.Until(expires); err != nil || left <= webhook.repeat+doubtFor || left > 3*time.Hour {
+		t.Errorf("the page expires in %v (%v)", left, err)
 	}
 }

@@ -46,6 +46,7 @@ type world struct {
 	// heard has each alert that the webhook got, as "EPOCH STATUS ROUTE". It refuses all while the one that is sending is blocked.
 	heard   []string
 	posts   int
+	header  http.Header
 	sending *machine
 }
 
@@ -95,6 +96,7 @@ func (w *world) ServeHTTP(reply http.ResponseWriter, r *http.Request) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var m hookMessage
+	w.header = r.Header
 	if w.posts++; w.sending.blocked || json.NewDecoder(r.Body).Decode(&m) != nil {
 		reply.WriteHeader(http.StatusBadGateway)
 	}

@@ -31,6 +31,8 @@ type script struct {
 	// answer amends a whole answer of ten nodes, for the query that asked for it.
 	answer func(a *api.Answer, query url.Values)
 	names  api.Catalog
+	// olderNames are listed only for a window of over an hour.
+	olderNames *api.Catalog
 	// lacks is a field of the history.
 	lacks []map[string]int64
 	// down refuses every request, as a proxy does.
@@ -58,7 +60,12 @@ func newCanned(t *testing.T, s script) *canned {
 		})
 	}
 	route("/v1/status", func(script, url.Values) any { return map[string]int{"epoch_seconds": cannedSeconds} })
-	route("/v1/names", func(s script, _ url.Values) any { return s.names })
+	route("/v1/names", func(s script, q url.Values) any {
+		if window, _ := time.ParseDuration(q.Get("window")); window > time.Hour && s.olderNames != nil {
+			return s.olderNames
+		}
+		return s.names
+	})
 	route("/v1/missing", func(script, url.Values) any { return api.Missing{} })
 	route("/v1/answer", func(s script, q url.Values) any {
 		return s.at(number(q, "epoch", number(q, "end", (s.epoch+1)*cannedSeconds)/cannedSeconds-1), q)
@@ -68,7 +75,7 @@ func newCanned(t *testing.T, s script) *canned {
 		if step, err := time.ParseDuration(q.Get("step")); err == nil {
 			q.Set("window", step.String())
 			epochs := int64(step.Seconds()) / cannedSeconds
-			for last := epochs - 1; last <= s.epoch; last += epochs {
+			for last := epochs - 1; epochs > 0 && last <= s.epoch; last += epochs {
 				if a := s.at(last, q); a.Status != api.NotConverged {
 					answers = append(answers, a)
 				}

@@ -171,6 +171,7 @@ func TestLabelsOnAPhoneByKeyboard(t *testing.T) {
 	page.sees("#total", "10 in 1 s")
 	page.enter("match", `route=/`)
 	page.sees("#banner", "The agent cannot show this view.")
+	page.await(`banner.innerText.includes("label=") && !banner.innerText.includes("shell")`)
 	page.await(`!/\d/.test(total.querySelector("output").innerText)`)
 	page.enter("match", "")
 

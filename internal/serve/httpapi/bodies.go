@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/agent"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/own"
 )
@@ -21,6 +22,7 @@ const (
 type writes struct {
 	epoch  *int64
 	at     time.Duration
+	late   *agent.Late
 	feeder own.Feeder
 	// hasReadings, hasGauges and promised are set once any write has such.
 	hasReadings, hasGauges, promised bool
@@ -114,8 +116,10 @@ func (w *writes) next(p *parser, table *seriesTable, one *write) error {
 			err = w.setFeeder(p)
 		case "at":
 			err = w.setAt(p)
+		case "late":
+			err = w.setLate(p)
 		default:
-			err = fmt.Errorf("unknown field %.64q: the fields are epoch, at, feeder, labels, gauges, counters, distributions, weighted, sets, incomplete and promise", name)
+			err = fmt.Errorf("unknown field %.64q: the fields are epoch, at, late, feeder, labels, gauges, counters, distributions, weighted, sets, incomplete and promise", name)
 		}
 		return err
 	})
@@ -159,24 +163,47 @@ func (w *writes) setEpoch(p *parser) error {
 	return nil
 }
 
-func (w *writes) setAt(p *parser) error {
+func (w *writes) setLate(p *parser) error {
 	if p.null() {
 		return nil
 	}
-	text, err := p.str("a time such as 2027-01-05T10:00:00Z")
-	if err != nil {
+	w.late = new(agent.Late)
+	return p.object(func(name []byte) (err error) {
+		switch string(name) {
+		case "from":
+			w.late.From, err = p.time()
+		case "to":
+			w.late.To, err = p.time()
+		default:
+			err = fmt.Errorf("unknown field %.64q: the fields of late are from and to", name)
+		}
 		return err
-	}
-	t, err := time.Parse(time.RFC3339, string(text))
-	at := max(t.Sub(time.Unix(0, 0)), 1) // Zero would mean none.
-	switch {
-	case err != nil:
-		return p.errorf("want a time such as 2027-01-05T10:00:00Z, got %.40q", text)
-	case w.at != 0 && w.at != at:
+	})
+}
+
+func (w *writes) setAt(p *parser) error {
+	at, err := p.time()
+	if at != 0 && w.at != 0 && w.at != at {
 		return p.errorf("an earlier write names another time: the writes of one request go to one epoch")
 	}
-	w.at = at
-	return nil
+	w.at = max(w.at, at)
+	return err
+}
+
+// time reads a wall time. It is zero only for null.
+func (p *parser) time() (time.Duration, error) {
+	if p.null() {
+		return 0, nil
+	}
+	text, err := p.str("a time such as 2027-01-05T10:00:00Z")
+	if err != nil {
+		return 0, err
+	}
+	t, err := time.Parse(time.RFC3339, string(text))
+	if err != nil {
+		return 0, p.errorf("want a time such as 2027-01-05T10:00:00Z, got %.40q", text)
+	}
+	return max(t.Sub(time.Unix(0, 0)), 1), nil
 }
 
 func (w *writes) setFeeder(p *parser) error {

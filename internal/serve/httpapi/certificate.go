@@ -29,15 +29,20 @@ func (s *Server) loadCertificate() error {
 	return nil
 }
 
-// currentCertificate never fails. Files that are bad, or only half renewed, leave the old certificate in force.
+// renewCertificate leaves the old certificate in force if the files are bad, or only half renewed.
+func (s *Server) renewCertificate() {
+	if err := s.loadCertificate(); err != nil {
+		s.agent.Report("tls_reload_failed", fmt.Sprintf("the old certificate stays in force: %v", err))
+	}
+}
+
+// currentCertificate never fails.
 func (s *Server) currentCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	c := &s.certificate
 	if c.reading.TryLock() {
 		defer c.reading.Unlock()
 		if time.Since(c.read) >= rereadAfter {
-			if err := s.loadCertificate(); err != nil {
-				s.agent.Report("tls_reload_failed", fmt.Sprintf("the old certificate stays in force: %v", err))
-			}
+			s.renewCertificate()
 			c.read = time.Now()
 		}
 	}

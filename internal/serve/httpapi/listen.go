@@ -57,8 +57,13 @@ func Listen(cfg ListenConfig, a *agent.Agent, view *render.View, log *slog.Logge
 	case secure && https:
 		return nil, errors.New("--http is plain beside --https: take https:// out of it")
 	}
-	if err := s.loadCredentials(); err != nil {
+	if err := s.loadTokens(); err != nil {
 		return nil, err
+	}
+	if cfg.CertFile != "" {
+		if err := s.loadCertificate(); err != nil {
+			return nil, err
+		}
 	}
 	s.conns = &conns{evicted: func() {
 		a.Drop("http_idle_closed", 1)

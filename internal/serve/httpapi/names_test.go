@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"reflect"
 	"testing"
+	"time"
 
 	"peerstat/api"
 	"peerstat/internal/figures/summary"
@@ -86,4 +87,18 @@ func TestNamesSaysWhenEarlierHeadlinesHadNoRoomForSome(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAWindowListsTheNamesOfDatedWritesOnAnIdleAgent(t *testing.T) {
+	t.Parallel()
+	s := serve(t)
+	testtool.Eventually(t, func() (bool, string) {
+		receipt, err := s.agent.Backdated(time.Duration(time.Now().Add(-48*time.Hour).UnixNano())).Record(nil, routes(t, "backfilled", 1)...)
+		return receipt.Counted, fmt.Sprint(receipt, err)
+	})
+	testtool.Within(t, 2*time.Minute, func() (bool, string) {
+		var got api.Catalog
+		testtool.Must(t, json.NewDecoder(s.get("/v1/names?window=7d").Body).Decode(&got))
+		return reflect.DeepEqual(got.Counters["backfilled"], []string{"route", "status"}), fmt.Sprint(got)
+	})
 }

@@ -34,7 +34,7 @@ func (p *parser) noteMetrics(found map[summary.Key]bool) error {
 			field = "distributions"
 		}
 		kind, isMetrics := kindsByField[field]
-		if !isMetrics && !slices.Contains([]string{"epoch", "at", "feeder", "labels", "incomplete", "promise"}, field) {
+		if !isMetrics && !slices.Contains([]string{"epoch", "at", "late", "feeder", "labels", "incomplete", "promise"}, field) {
 			return p.errorf("an unknown field may hold metrics")
 		}
 		if !isMetrics {

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -46,6 +47,9 @@ func (s *Server) record(body []byte, firstTry bool) (pending agent.Pending, _ *c
 		pending, err = s.agent.Write(node.Write{Write: own.Write{Batches: request.batches, Feeder: writes.feeder}, Epoch: writes.epoch, At: writes.at, FirstTry: firstTry})
 	}
 	if err == nil {
+		if late := writes.late; late != nil && writes.at != 0 {
+			s.agent.RecordLate(pending, request.batches, agent.Late{From: cmp.Or(late.From, writes.at), To: cmp.Or(late.To, writes.at)})
+		}
 		return pending, nil
 	}
 	refused := &client.RefusedError{StatusCode: http.StatusBadRequest, Reply: api.Error{Message: err.Error()}}
@@ -119,6 +123,8 @@ func (s *Server) ready(w http.ResponseWriter, r *http.Request) {
 	switch forRollout, isCounted := r.URL.Query().Get("for") == "rollout", s.agent.Ready(); {
 	case forRollout && s.agent.LetsRolloutGoOn(), !forRollout && isCounted:
 		reply(w, http.StatusOK, api.Done{Message: "ready"})
+	case isCounted && s.agent.HoldsNamedWrites():
+		fail(w, http.StatusServiceUnavailable, agent.FeedersWait)
 	case isCounted:
 		fail(w, http.StatusServiceUnavailable, "this node is counted, but apart from the rest of the fleet: see /v1/status, and check its key, --network, --epoch and firewall")
 	default:

@@ -163,7 +163,9 @@ func (t table) shares(name, help string, of func(api.Share) float64) {
 			return
 		}
 		for _, s := range r.spread.Shares {
-			f.add(of(s), r.metric, r.region, r.group, labelOf(s.Le))
+			if v := of(s); !math.IsNaN(v) {
+				f.add(v, r.metric, r.region, r.group, labelOf(s.Le))
+			}
 		}
 	})
 }
@@ -205,7 +207,9 @@ func figures(p *page, a api.Answer, q query.Query, share float64) {
 		func(r row, q api.Quantile) float64 { return only(bracketed(r, q), q.Low) })
 	t.quantiles("quantile_high", "The most that the quantile q can be, for a histogram or where it has no value.",
 		func(r row, q api.Quantile) float64 { return only(bracketed(r, q), q.High) })
-	t.shares("share_ratio", "The share of a metric's values that are at or below le.", func(s api.Share) float64 { return s.Share })
+	t.shares("share_ratio", "The share of a metric's values that are at or below le.", func(s api.Share) float64 {
+		return only(s.High-s.Low < 1 || s.Share > 0 || s.Bucket != nil, s.Share)
+	})
 	t.shares("share_low_ratio", "The least that this share can be.", func(s api.Share) float64 { return s.Low })
 	t.shares("share_high_ratio", "The most that this share can be.", func(s api.Share) float64 { return s.High })
 	t.column("mean", "The mean of a metric's values.", nil, func(r row) float64 { return r.spread.Mean })

@@ -314,8 +314,8 @@ func TestAGraphWarnsInsideACutAndIsExactOnceThatHasHealed(t *testing.T) {
 		for _, matcher := range []string{"", `, region=~".+"`} {
 			testtool.Within(t, patience, func() (bool, string) {
 				v, warnings, err := side.QueryRange(t.Context(), fmt.Sprintf(query, matcher, "1m")+" or vector(0)", minutes)
-				if err != nil {
-					return false, err.Error()
+				if err != nil || len(v.(model.Matrix)) == 0 {
+					return false, fmt.Sprintf("no series: %v, %q", err, warnings)
 				}
 				for _, p := range v.(model.Matrix)[0].Values {
 					end := p.Timestamp.Time()

@@ -35,6 +35,7 @@ func (c *column) Iterator(chunkenc.Iterator) chunkenc.Iterator {
 		for i, frame := range c.frames {
 			at.totals = append(at.totals, at.totals[i]+c.growthIn(frame))
 		}
+		at.heard, at.written = c.countHeard(), c.countWritten()
 	}
 	return storage.NewListSeriesIterator(at)
 }
@@ -47,6 +48,8 @@ type cursor struct {
 	index int
 	// totals are a counter's values before each frame.
 	totals []float64
+	// heard and written are as countHeard and countWritten return them.
+	heard, written []int
 }
 
 func (c *cursor) total(p point) float64 {
@@ -80,6 +83,7 @@ func (c *cursor) F() float64 {
 		return math.Inf(1)
 	case c.unknown:
 		return v
+	case c.isUnheard(), c.isUnwritten():
 	case c.starts != nil:
 		if v = c.total(c.point) - c.total(c.starts[c.index]); c.opens != nil {
 			v = max(v-c.lateFromBefore(c.starts[c.index], c.point, c.opens[c.index]), 0)

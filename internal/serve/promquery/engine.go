@@ -152,5 +152,8 @@ func (e *Engine) evaluateOn(ctx context.Context, q *querier, r request, use func
 	if result.Err != nil {
 		return result.Err
 	}
+	if graph, is := result.Value.(promql.Matrix); is && len(q.pending) > 0 {
+		result.Value = q.withoutPending(graph)
+	}
 	return use(result)
 }

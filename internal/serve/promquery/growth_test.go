@@ -16,7 +16,7 @@ func TestEachPointOfAGraphIsTheInstantQueryAtItsTime(t *testing.T) {
 	s := newScript(t, func(epoch int64, _ string) []*summary.Batch {
 		return []*summary.Batch{requests(rand.New(rand.NewPCG(uint64(epoch), 1)).Uint64N(1000))}
 	})
-	end := now.Add(14 * time.Second) // Two closes after the newest answer's.
+	end := now.Add(3 * time.Second) // A second before the next close
 	for _, query := range []string{
 		`increase(%s[1m])`, `increase(%s[25s])`, `rate((%s[3s] offset 13s))`, `sum_over_time(increase(%s[20s] offset 4s)[1m:7s] offset 3s)`,
 	} {

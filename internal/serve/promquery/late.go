@@ -1,30 +1,44 @@
 package promquery
 
-// This file keeps late growth from raising a rule's rate. Live answers have such growth in the epoch in which it came, and not its date.
-// It belongs to the epochs that lacked something just before.
+// This file keeps late growth from raising a rule's rate. Live answers have such growth in the epoch in which it came, with its ages.
 
-import "time"
+import (
+	"peerstat/internal/agent"
+	"peerstat/internal/figures/summary"
+)
 
-// lateFor is how late growth may be and still be in a live answer.
-const lateFor = 5 * time.Minute
+// A lateKey is a metric's name, and a region or "".
+type lateKey struct{ metric, region string }
 
-// lateFromBefore returns how much of a range's late growth may be from before it. None is if an earlier epoch of the range lacked fewer nodes
-// than the gap did. Otherwise the growth is taken to be spread over the longest time that it can be.
-func (c *column) lateFromBefore(start, end point, opens int64) (growth float64) {
-	var least, last int
-	for i := start.frame; i < end.frame; i++ {
-		frame := c.frames[i]
-		if i == start.frame {
-			least = frame.lacks
+// agesOf returns the ages of the late growth among some metrics, in the fleet and in each region.
+func agesOf(r agent.Result, metrics []*summary.Metric) map[lateKey]*summary.Ages {
+	ages := map[lateKey]*summary.Ages{}
+	add := func(m *summary.Metric, region string) {
+		if m != nil && m.Ages() != nil {
+			ages[lateKey{m.Name, region}] = ages[lateKey{m.Name, region}].Plus(m.Ages())
 		}
-		if frame.timely != nil && least > 0 && least >= max(frame.lacks, last) {
+	}
+	for _, m := range metrics {
+		add(m, "")
+		for _, region := range r.Regions {
+			share, _ := region.Figures.Metric(m.Kind, m.Name)
+			add(share, region.Name)
+		}
+	}
+	return ages
+}
+
+// lateFromBefore returns how much of a range's late growth is from before the epoch in which it opens.
+func (c *column) lateFromBefore(start, end point, opens int64) (growth float64) {
+	key := lateKey{c.labels.Get(metricLabel), c.labels.Get(regionLabel)}
+	for i := start.frame; i < end.frame; i++ {
+		if frame := c.frames[i]; frame.timely != nil {
 			late := c.growthIn(frame) - c.growthIn(frame.timely)
 			if i == start.frame {
 				late *= 1 - start.fraction
 			}
-			growth += late * max(1-float64(max(frame.first-opens, 0))/float64(c.lateEpochs), 0)
+			growth += frame.ages[key].OlderThan(frame.last-opens, late)
 		}
-		least, last = min(least, frame.lacks), frame.lacks
 	}
 	return growth
 }

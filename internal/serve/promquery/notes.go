@@ -12,8 +12,10 @@ type doubt string
 
 func (d doubt) Error() string { return string(d) }
 
-// Is makes the doubt that nearly every graph has an info, and not a warning.
-func (d doubt) Is(target error) bool { return d == byMinute && target == annotations.PromQLInfo }
+// Is makes the doubts that many results have infos, and not warnings.
+func (d doubt) Is(target error) bool {
+	return (d == byMinute || d == awaited) && target == annotations.PromQLInfo
+}
 
 const (
 	partial    doubt = "some figures are partial: totals lack nodes or epochs, and other series are named peerstat_partial_*"
@@ -28,6 +30,7 @@ const (
 	dropped    doubt = "some metrics were dropped for lack of room"
 	byHour     doubt = "figures are kept by the hour: sums are spread evenly over it, and other figures are those of all of it"
 	byMinute   doubt = "figures are kept by the minute: sums are spread evenly over it, and other figures are those of all of it"
+	awaited    doubt = "the newest epoch has no figures yet, so the one before stands in for it"
 	restarts   doubt = "totals count from 0 in each query, so use rate() or increase(): these hold the growth"
 
 	// Only a live engine notes these. For a reader, partial, short, incomplete and missing say as much.

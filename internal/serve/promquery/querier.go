@@ -44,6 +44,11 @@ type querier struct {
 	places     map[*labels.Matcher]place
 	selections []*selection
 	load       func() error
+	// mentioned and madeLabels are as labelsIn returns them. Unknown are the selectors that pass none of the page's names.
+	mentioned, madeLabels []string
+	unknown               [][]*labels.Matcher
+	// pending are the times of a graph, from one up to another, whose epochs have no figures yet.
+	pending [][2]int64
 	// lacking are the epochs whose answers the node may have missed.
 	lacking []api.Epochs
 
@@ -51,6 +56,8 @@ type querier struct {
 	mu    sync.Mutex
 	rows  []*row
 	notes notes
+	// found has the labels that selections rely on, and whether any metric that they read has each.
+	found map[string]bool
 	claim *budget.Claim
 	// bytes are those that it keeps, and made the most that the engine may make of labels.
 	bytes, made int
@@ -67,6 +74,8 @@ type place struct {
 	// inSubquery is set if the selector's times are whole steps since 1970, less its offset.
 	inSubquery bool
 	offset     time.Duration
+	// pinned is set if an @ fixes its times, and counted as isCounted says.
+	pinned, counted bool
 }
 
 func (e *Engine) newQuerier(live bool) *querier {
@@ -79,13 +88,14 @@ func (e *Engine) newQuerier(live bool) *querier {
 	}
 	return &querier{
 		LabelQuerier: storage.NoopQuerier(), calendar: calendar{clock.Epochs{Length: latest.Length}, newest},
-		view: e.view, live: live, forRule: e.live, notes: notes{}, claim: e.view.Memory.For(budget.Reading),
+		view: e.view, live: live, forRule: e.live, notes: notes{}, found: map[string]bool{}, claim: e.view.Memory.For(budget.Reading),
 	}
 }
 
 // prepare notes what Select is not told of a query.
 func (q *querier) prepare(ctx context.Context, text string, statement *parser.EvalStmt) error {
 	q.statement, q.places = statement, map[*labels.Matcher]place{}
+	q.mentioned, q.madeLabels = labelsIn(statement.Expr)
 	parser.Inspect(statement.Expr, func(node parser.Node, path []parser.Node) error {
 		if n, ok := node.(*parser.VectorSelector); ok {
 			at := placeIn(n, path)
@@ -105,6 +115,7 @@ func (q *querier) prepare(ctx context.Context, text string, statement *parser.Ev
 func placeIn(n *parser.VectorSelector, path []parser.Node) place {
 	at := place{naming: namingOf(path), subtracted: isSubtracted(path), givesWay: givesWay(n, path), offset: n.OriginalOffset}
 	at.inSubquery = slices.ContainsFunc(path, func(outer parser.Node) bool { _, is := outer.(*parser.SubqueryExpr); return is })
+	at.pinned, at.counted = isPinned(n) || slices.ContainsFunc(path, isPinned), isCounted(path)
 	at.relabelled = slices.ContainsFunc(path, func(outer parser.Node) bool { call, is := outer.(*parser.Call); return is && labelArgs(call) != nil })
 	call, matrix := callerOf(path)
 	if call == nil {
@@ -131,10 +142,16 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 	}
 	when.last = when.first + (when.count()-1)*when.step
 	set := &seriesSet{querier: q, selections: chosen.selections(q)}
+	if len(set.selections) > 0 {
+		q.notePending(hints.End, at.pinned)
+	} else if !q.forRule {
+		q.unknown = append(q.unknown, matchers)
+	}
 	for _, s := range set.selections {
 		s.times, s.width, s.caller = when, cmp.Or(at.growthOver.Milliseconds(), hints.Range), at.caller
 		s.byGrowth, s.subtracted, s.relabelled, s.givesWay = at.growthOver > 0, at.subtracted, at.relabelled, at.givesWay
 		s.origin, s.isBase = at.origin, at.subtracted && at.offset > 0 && !q.forRule
+		s.counted = at.counted && s.isCounter()
 		s.place()
 	}
 	q.selections = append(q.selections, set.selections...)
@@ -223,5 +240,9 @@ func (s *seriesSet) At() storage.Series { return s.rest[0] }
 func (s *seriesSet) Err() error { return s.querier.load() }
 
 func (s *seriesSet) Warnings() annotations.Annotations {
-	return s.querier.notes.annotations(s.querier.calendar)
+	all := s.querier.notes.annotations(s.querier.calendar)
+	for _, warning := range s.querier.unknownNames() {
+		all.Add(warning)
+	}
+	return all
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -82,7 +83,9 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) error {
 		if !isLabel || !isValues {
 			return errNoRoute
 		}
-		read = func(ctx context.Context, w http.ResponseWriter, f *form) error { return s.labelValues(ctx, w, f, name) }
+		read = func(ctx context.Context, w http.ResponseWriter, f *form) error {
+			return s.labelValues(ctx, w, f, model.UnescapeName(name, model.ValueEncodingEscaping))
+		}
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), min(f.duration("timeout", timeLimit), timeLimit))
 	defer cancel()

@@ -33,9 +33,10 @@ type grid struct {
 	// If there are starts, each point's sample is the growth since its start, divided by per.
 	starts []point
 	per    float64
-	// If any frame has late growth, opens has each range's first epoch, and lateEpochs is lateFor.
-	opens      []int64
-	lateEpochs int64
+	// sought is as placeSought sets it, if the series are only counted.
+	sought []frameRange
+	// If any frame has late growth, opens has each range's first epoch.
+	opens []int64
 }
 
 func (s *selection) shares() (all []*share) {
@@ -72,6 +73,9 @@ func (s *selection) sample(ctx context.Context) error {
 		s.placeTotals(g, when)
 	default:
 		err = s.placeFigures(ctx, g, when)
+	}
+	if s.counted {
+		s.placeSought(g)
 	}
 	s.choose(g)
 	s.addQuiet(ctx, g)
@@ -135,15 +139,13 @@ func (s *selection) placeRanges(g *grid) {
 	if g.per = 1; s.caller == "rate" {
 		g.per = float64(s.width) / 1000
 	}
-	if slices.ContainsFunc(g.frames, func(f *share) bool { return f.timely != nil }) {
-		g.lateEpochs = max(s.epochsIn(lateFor), 1)
-	}
+	hasLate := slices.ContainsFunc(g.frames, func(f *share) bool { return f.timely != nil })
 	for t := range s.times.all() {
 		epoch, fresh := s.shown(t)
 		if from, to := touching(g.frames, s.rangeTo(epoch)); fresh && from < to {
 			g.points = append(g.points, s.grownBy(g, t, s.closeOf(epoch)))
 			g.starts = append(g.starts, s.grownBy(g, t, s.closeOf(epoch)-s.width))
-			if g.lateEpochs > 0 {
+			if hasLate {
 				g.opens = append(g.opens, s.rangeTo(epoch).first)
 			}
 		}

@@ -35,12 +35,16 @@ type selection struct {
 	isBase bool
 	// relabelled is set if the query rewrites its series' labels, and givesWay if it has others for their absence.
 	relabelled, givesWay bool
+	// counted is set if it has totals, and the query only counts their series or samples.
+	counted bool
 	// needed is the epochs that its series are found in, and measured those of them that their values are made from.
 	needed, measured span
 
 	// known has each family that passes, and in it the place in series of each text of labels that has been seen, or skipped.
 	known  map[string]map[string]int
 	series []labels.Labels
+	// spelt has the names that the series have for each of the page's labels, as far as those have been seen.
+	spelt map[string][]string
 	// totals has places that addUp has found. Shared counts those of them that are not a series' own.
 	totals map[partKey]map[summary.Labels]int
 	shared int
@@ -93,7 +97,7 @@ func (s *selection) place() {
 		first, _ = s.shown(s.times.first)
 		s.measured, quiet = span{s.rangeTo(first).first, last}, s.epochsIn(lookback)
 	case s.width > 0:
-		if s.measured = (span{s.behind(first + 1).first, last}); s.seesOnlySteps() {
+		if s.measured = (span{s.behind(first + 1).first, last}); s.seesOnlySteps() || s.counted {
 			quiet = s.epochsIn(lookback)
 		}
 	case s.isCounter():
@@ -101,7 +105,10 @@ func (s *selection) place() {
 	default:
 		s.measured = span{s.behind(first).first, last}
 	}
-	s.needed = span{s.measured.first - quiet, last}
+	if s.needed = (span{s.measured.first - quiet, last}); s.counted && s.needed.epochs() > 0 {
+		minute := s.MinuteOf(s.needed.first)
+		s.needed.first = s.minutes(minute, minute+1).first
+	}
 }
 
 // rangeTo returns the epochs of a rate's range that ends with one. The first may be only partly in it.

@@ -182,7 +182,7 @@ func (s *selector) selections(q *querier) (all []*selection) {
 			continue
 		}
 		if of[f.Section] == nil {
-			of[f.Section] = &selection{selector: s, querier: q, section: f.Section, known: map[string]map[string]int{}}
+			of[f.Section] = &selection{selector: s, querier: q, section: f.Section, known: map[string]map[string]int{}, spelt: map[string][]string{}}
 			all = append(all, of[f.Section])
 		}
 		of[f.Section].known[f.Name] = map[string]int{}

@@ -83,7 +83,9 @@ func (q *querier) planSettled(needed span) (runs []run) {
 func (q *querier) widest(from int64) int64 {
 	for _, step := range []int64{hour, 30, 20, 15, 10, 5, 2} {
 		in := q.minutes(from, from+step)
-		changes := func(s *selection) bool { return s.cuts(in) || s.needed.overlaps(in) && s.needed.within(in) != in }
+		changes := func(s *selection) bool {
+			return s.cuts(in) || s.needed.overlaps(in) && (s.counted || s.needed.within(in) != in)
+		}
 		if from%step == 0 && from+step <= q.MinuteOf(q.oldestLive()) && !q.listing && !slices.ContainsFunc(q.selections, changes) {
 			return step
 		}

@@ -59,8 +59,10 @@ func TestASteadyRateIsFlatAtAnyStepAndRange(t *testing.T) {
 	s := newScript(t, steady)
 	for _, step := range []time.Duration{time.Second, 15 * time.Second, 20 * time.Second, time.Minute, 7 * time.Minute} {
 		for _, width := range []string{"3s", "75s", "5m"} {
-			// The end is in an epoch whose predecessor has no answer yet.
-			s.wantFlat(`sum(rate(`+counter+`[`+width+`]))`, now.Add(7*time.Second-14*time.Minute), now.Add(7*time.Second), step, "3")
+			query := `sum(rate(` + counter + `[` + width + `]))`
+			s.wantFlat(query, now.Add(3*time.Second-14*time.Minute), now.Add(3*time.Second), step, "3")
+			// That is in an epoch whose predecessor has no answer yet.
+			s.want(now.Add(7*time.Second), query, "3")
 		}
 	}
 	s.wantFlat(`sum(rate(`+counter+`[5m] @ end()))`, now.Add(-time.Hour), now, time.Minute, "3")

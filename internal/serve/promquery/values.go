@@ -40,10 +40,11 @@ type share struct {
 	// values go by the places of the selection's series. Those that are NaN or past the end are absent.
 	values []float64
 	doubts []doubt
-	// lacks is how many nodes are missing or incomplete.
-	lacks int
-	// timely has the values without late growth, if a range must tell that apart.
+	// heard is as heardIn returns it.
+	heard map[string]bool
+	// timely has the values without late growth, if a range must tell that apart, and ages has that growth's.
 	timely *share
+	ages   map[lateKey]*summary.Ages
 	// If the selection joins rows, it keeps their figures instead.
 	figures *past.Figures
 	answer  *agent.Answer
@@ -83,6 +84,9 @@ func (q *querier) newRow(ctx context.Context, figures agent.Result, selections [
 	}
 	for _, s := range selections {
 		metrics := s.metricsOf(figures)
+		if !q.forRule && !q.listing {
+			s.seekLabels(metrics)
+		}
 		if minute := q.MinuteOf(r.first); r.last >= q.oldestLive() && s.uses(q.minutes(minute, minute+1)) {
 			for _, m := range metrics {
 				r.amounts[m.Key] = amountOf(m.Kind, &m.Figures)
@@ -142,9 +146,9 @@ func (s *selection) valuesOf(ctx context.Context, r agent.Result, metrics []*sum
 		s.visit(subject, out, &bytes)
 	}
 	if s.byGrowth && a.Late != nil {
-		out.timely, subject.Query.Live = new(share), false
+		out.timely, out.ages, subject.Query.Live = new(share), agesOf(r, metrics), false
 		s.visit(subject, out.timely, &bytes)
-		bytes += shareBytes + 8*cap(out.timely.values)
+		bytes += shareBytes + 8*cap(out.timely.values) + shareBytes*len(out.ages)
 	}
 	if s.section != prom.State {
 		s.judge(out, r, a, metrics)
@@ -168,7 +172,8 @@ func (s *selection) visit(subject prom.Subject, out *share, bytes *int) {
 
 // judge notes what some figures lack, given an answer that was made of them.
 func (s *selection) judge(out *share, r agent.Result, a api.Answer, metrics []*summary.Metric) {
-	out.doubtIf(a.Status == api.Partial, partial)
+	out.heard = s.heardIn(r)
+	out.doubtIf(a.Status == api.Partial || a.Status == api.NotConverged && out.heard != nil, partial)
 	out.doubtIf(s.isOwed(r), owed)
 	out.doubtIf(a.Window == nil && a.Status == api.Converged && a.Covered() < a.Expected, short)
 	out.doubtIf(s.forRule && a.LabelledCounted > 0 && 100*(a.Counted-a.LabelledCounted) >= a.Expected, thin)
@@ -177,7 +182,6 @@ func (s *selection) judge(out *share, r agent.Result, a api.Answer, metrics []*s
 		incompletes = max(incompletes, m.Incomplete)
 	}
 	out.doubtIf(s.forRule && incompletes > 0 && 100*incompletes >= a.Expected, patchy)
-	out.lacks = max(a.Expected-a.Covered(), 0) + incompletes
 	keys, more := r.Figures.Dropped()
 	out.doubtIf(more || slices.ContainsFunc(keys, func(key summary.Key) bool { return s.passes(metricLabel, key.Name) }), dropped)
 	out.doubtIf(incompletes > 0 || slices.ContainsFunc(metrics, (*summary.Metric).HasSharedSender), incomplete)
@@ -214,12 +218,12 @@ func (s *selection) queryOf(r agent.Result, metrics []*summary.Metric) query.Que
 	written := slices.SortedFunc(maps.Keys(has), func(a, b string) int { return cmp.Or(mending(a)-mending(b), cmp.Compare(a, b)) })
 	shown := prom.LabelNames(written)
 	for i, name := range written {
-		if s.keeps(shown[i]) || mixed && name == summary.UnitLabel {
+		if s.spelt[shown[i]] = s.spellings(name, shown[i]); slices.ContainsFunc(s.spelt[shown[i]], s.keeps) || mixed && name == summary.UnitLabel {
 			q.By = append(q.By, name)
 		}
 	}
 	for _, m := range s.users {
-		at := slices.Index(shown, m.Label)
+		at := slices.IndexFunc(shown, func(name string) bool { return slices.Contains(s.spelt[name], m.Label) })
 		if m.Label = noLabel; at >= 0 {
 			m.Label = written[at]
 		}
@@ -240,7 +244,7 @@ func (s *selection) placeOf(family, text string, bytes *int) int {
 	place, known := s.known[family][text]
 	if !known {
 		place = skipped
-		if series := labels.FromStrings(append(prom.Pairs(text), model.MetricNameLabel, family)...); s.admits(series) {
+		if series := labels.FromStrings(append(s.respell(prom.Pairs(text)), model.MetricNameLabel, family)...); s.admits(series) {
 			place, s.series = len(s.series), append(s.series, series)
 		}
 		s.known[family][text] = place

@@ -201,7 +201,14 @@ func filledEpochs(r reading) map[summary.Key]int {
 
 func addWindow(out *api.Answer, r agent.Result) {
 	w, over := r.Window, r.Figures.Summaries[0]
-	out.Window = &api.Window{FirstEpoch: w.FirstEpoch, Epochs: w.Epochs, MissingEpochs: w.MissingEpochs, Owed: w.Owed, Unsettled: w.Unsettled}
+	out.Window = &api.Window{FirstEpoch: w.FirstEpoch, Epochs: w.Epochs, MissingEpochs: w.MissingEpochs, Owed: w.Owed, WrittenOff: w.WrittenOff, Amended: w.Amended, Unsettled: w.Unsettled}
+	if w.Debts != nil {
+		waiting := &api.Waiting{Count: max(w.Debts.Count(), len(w.WaitingFor)), Nodes: []api.Awaited{}}
+		for _, id := range w.WaitingFor[:min(len(w.WaitingFor), node.MaxNamed)] {
+			waiting.Nodes = append(waiting.Nodes, api.Awaited(id))
+		}
+		out.Window.WaitingFor = waiting
+	}
 	out.Counted, out.Expected, out.Fingerprint, out.WaitSeconds = w.Counted, w.Expected, "", 0
 	out.Feeding, out.Incomplete = new(over.Feeding), over.Incomplete
 	if w.Partial || w.MissingEpochs > 0 {

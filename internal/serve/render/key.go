@@ -2,6 +2,7 @@ package render
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"weak"
 
@@ -29,10 +30,10 @@ type key struct {
 
 // windowKey is a node.Window but for its lowest shares, which follow from the summaries.
 type windowKey struct {
-	first, owed                                      int64
-	unsettled                                        string
-	epochs, missing, counted, expected, mostExpected int
-	partial                                          bool
+	first, owed, amended                                         int64
+	unsettled, waiting                                           string
+	epochs, missing, counted, expected, mostExpected, writtenOff int
+	partial                                                      bool
 }
 
 type link struct {
@@ -44,7 +45,11 @@ func keyOf(r reading, q query.Query) key {
 	k := key{digest: r.Total.Digest, expected: r.Expected, departed: r.Departed, replaced: r.Replaced, status: r.Status, final: r.Final, own: r.own != nil, query: queryKey(q, r.Result)}
 	summaries := r.Figures.Summaries
 	if w := r.Window; w != nil {
-		k.window = windowKey{w.FirstEpoch, w.Owed, w.Unsettled, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.Partial}
+		var waiting string
+		if w.Debts != nil {
+			waiting = fmt.Sprintf("%d %q", w.Debts.Count(), w.WaitingFor)
+		}
+		k.window = windowKey{w.FirstEpoch, w.Owed, w.Amended, w.Unsettled, waiting, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.WrittenOff, w.Partial}
 	} else {
 		summaries = summaries[1:] // the digest stands for the headline
 	}

@@ -116,7 +116,8 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 			n.reported = min(m.Nodes, m.Whole()+m.Incomplete, s.Counted)
 			n.intermittent = m.Whole()+m.Incomplete == 0
 		}
-		if units := m.MixedUnits(b.Match); units != nil {
+		units := m.MixedUnits(b.Match)
+		if units != nil {
 			n.incomplete, n.coverage = max(n.reported, n.incomplete), 0
 			b.doubts.noteUnits(m.Name, units)
 		}
@@ -158,6 +159,9 @@ func (b *builder) metrics(figures series.Figures, of expectation, whom summary.H
 		v.AbsentLabels = absent
 		if v.Other != nil {
 			v.Other.Folded = chosen.Folded
+		}
+		if units != nil {
+			b.withholdMixed(m, &v)
 		}
 		if b.Sort != nil && (chosen.Folded > 0 || chosen.Total.Short()) && !m.Kind.IsLate() {
 			b.doubts.folded = append(b.doubts.folded, m.Name)
@@ -270,7 +274,7 @@ func (b *builder) spread(m *summary.Metric, g *summary.Group, labels map[string]
 		out.Min, out.Max = math.NaN(), math.NaN()
 	}
 	for i, q := range b.Quantiles {
-		got := api.Quantile{Q: q, Value: math.NaN(), RankError: 1, Low: math.Inf(-1), High: math.Inf(1)}
+		got := unknownQuantile(q)
 		if !empty {
 			known := g.Quantile(q)
 			got.RankError, got.Low, got.High = known.RankError, known.Low, known.High

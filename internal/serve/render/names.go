@@ -18,7 +18,7 @@ import (
 const maxCatalogBytes = 12 << 20
 
 // Names returns an api.Catalog in JSON, whose memory is set aside until ctx ends. It lists the metrics of the newest
-// epoch that had readings, or of the window that ends there, and all of the history that the node holds without fetching.
+// epoch that had readings, or of a window up to now, and all of the history that the node holds without fetching.
 // Unlike a read of their figures, it does not have them sent to this node in the epochs that follow.
 func (v *View) Names(ctx context.Context, window time.Duration) (text []byte, err error) {
 	answers := v.agent.History(-1)
@@ -29,8 +29,9 @@ func (v *View) Names(ctx context.Context, window time.Duration) (text []byte, er
 	slices.Reverse(answers)
 	waiting, cancel := context.WithTimeout(ctx, wholeLimit)
 	defer cancel()
+	hasWindow := window > 0 && v.agent.Latest().Total != nil // It may have dated writes, and older ones.
 	list := func(r reading) error {
-		if r.Total == nil && len(answers) > 0 {
+		if r.Total == nil && (len(answers) > 0 || hasWindow) {
 			return &UnavailableError{r.Answer, "the names are not available: " + r.Reason}
 		}
 		return v.large.inTurn(waiting, func() error {
@@ -52,13 +53,13 @@ func (v *View) Names(ctx context.Context, window time.Duration) (text []byte, er
 			return err
 		})
 	}
-	if len(answers) == 0 {
+	if len(answers) == 0 && !hasWindow {
 		err = list(reading{})
 		return text, err
 	}
 	// The newest epoch's labelled metrics may be still to come, and then a read of no epoch takes the one before.
 	q := query.Query{Window: window, Once: true, AllLabels: true}
-	if answers[0].Epoch != v.agent.Latest().Epoch || answers[0].Final {
+	if !hasWindow && (answers[0].Epoch != v.agent.Latest().Epoch || answers[0].Final) {
 		q.Epoch = &answers[0].Epoch
 	}
 	err = v.read(waiting, q, list)

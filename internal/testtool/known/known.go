@@ -23,10 +23,11 @@ func Bug(t *testing.T, issue, symptom string, body func(*testing.T)) {
 	run(t, issue, symptom, body, t.Errorf)
 }
 
-// Race is Bug for a body that fails only now and then. It reports what it saw, and never fails.
-func Race(t *testing.T, issue, symptom string, body func(*testing.T)) {
+// Limit is Bug for a behaviour that no design avoids, or that is within a stated tolerance. The title is that of its entry in docs/limits.md.
+// The test fails if the behaviour gets worse, or if the entry is no longer true.
+func Limit(t *testing.T, title, symptom string, body func(*testing.T)) {
 	t.Helper()
-	run(t, issue, symptom, body, t.Logf)
+	run(t, title, symptom, body, t.Errorf)
 }
 
 // unexcused marks a failure that no known issue covers.

@@ -38,8 +38,23 @@ func TestTheReadmeHasEachIssueThatGivesAWrongAnswerOrLosesData(t *testing.T) {
 }
 
 func TestTheManualListsExactlyTheIssuesThatHaveTests(t *testing.T) {
-	listed, tested := titles(t, "docs/known-issues.md", "# Known issues", "# ", entry), map[string]bool{}
-	call := regexp.MustCompile(`known\.(?:Bug|Race)\(t, "(.+?)",`)
+	if listed, tested := titles(t, "docs/known-issues.md", "# Known issues", "# ", entry), testedBy(t, "Bug"); !maps.Equal(listed, tested) {
+		t.Errorf("docs/known-issues.md lists\n%s\n\nand tests show\n%s", lines(listed), lines(tested))
+	}
+}
+
+func TestTheManualStatesEachLimitThatHasATest(t *testing.T) {
+	listed := titles(t, "docs/limits.md", "# Limits", "# ", `\*\*(.+?)\.\*\*`)
+	for title := range testedBy(t, "Limit") {
+		if !listed[title] {
+			t.Errorf("docs/limits.md lacks %q", title)
+		}
+	}
+}
+
+// testedBy returns the titles that tests pass to a function of this package.
+func testedBy(t *testing.T, function string) map[string]bool {
+	tested, call := map[string]bool{}, regexp.MustCompile(`known\.`+function+`\(t, "(.+?)",`)
 	testtool.Must(t, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && (path == "bin" || path == ".git") {
 			return fs.SkipDir
@@ -53,9 +68,7 @@ func TestTheManualListsExactlyTheIssuesThatHaveTests(t *testing.T) {
 		}
 		return err
 	}))
-	if !maps.Equal(listed, tested) {
-		t.Errorf("docs/known-issues.md lists\n%s\n\nand tests show\n%s", lines(listed), lines(tested))
-	}
+	return tested
 }
 
 func lines(titles map[string]bool) string {

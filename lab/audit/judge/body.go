@@ -30,10 +30,15 @@ type body struct {
 	LabelledCounted                                    *int     `json:"labelled_counted"`
 	UnreachedSeeds                                     []string `json:"unreached_seeds"`
 	Window                                             *struct {
-		First   int64 `json:"first_epoch"`
-		Epochs  int
-		Missing int `json:"missing_epochs"`
-		Owed    int64
+		First      int64 `json:"first_epoch"`
+		Epochs     int
+		Missing    int `json:"missing_epochs"`
+		Owed       int64
+		WrittenOff int `json:"written_off"`
+		WaitingFor *struct {
+			Count int
+			Nodes []struct{ Name string }
+		} `json:"waiting_for"`
 	}
 }
 

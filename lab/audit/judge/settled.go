@@ -139,6 +139,11 @@ func (j *judge) checkSettledRead(read *settledRead, writes []settledWrite, known
 		for epoch := b.Window.First; epoch <= b.Epoch; epoch++ {
 			covered[epoch] = true
 		}
+		// No audit runs for long enough to age a node out, and none forgets one.
+		test(Heals, b.Window.WrittenOff == 0, "has %d written off from epoch %d", b.Window.WrittenOff, b.Window.First-j.origin)
+		if w := b.Window.WaitingFor; w != nil {
+			test(Heals, !b.Final && b.Window.Owed > 0 && w.Count >= max(len(w.Nodes), 1), "waits for %+v, is owed %d, and is final (%v)", *w, b.Window.Owed, b.Final)
+		}
 		// Until an epoch's deadline, a window may lack its writes, but only if it says that it lacks nodes.
 		lastDue := j.EpochAt(read.Sent - j.Span(2.5))
 		if admits := b.Window.Owed > 0 || b.Window.Missing > 0; b.Final || !admits {

@@ -36,7 +36,6 @@ type Body struct {
 	marks     []Mark
 	tenure    Tenure
 	claims    []Claim
-	late      lateNames
 }
 
 // account says how far one view of some epochs has come. Each field adds up across nodes and across time.
@@ -48,6 +47,8 @@ type account struct {
 	// sentSum and heldSum are checksums of those over a window's minutes. Where a view owes, a slice may be ahead of
 	// slice 0, and the counts alone would let that make up for a minute in which it is behind.
 	sentSum, heldSum [settle.Slices]uint32
+	// amended is zero in the account of live answers.
+	amended amendments
 }
 
 // close gives the account of the period that starts with an epoch what only a window has.
@@ -64,6 +65,7 @@ func (a account) matches(slice account, i int) bool { return a.sentSum[i] == sli
 
 func (a *account) add(more account) {
 	a.owed += more.owed
+	a.amended.add(more.amended)
 	for i := range a.sent {
 		a.sent[i], a.held[i] = a.sent[i]+more.sent[i], a.held[i]+more.held[i]
 		a.sentSum[i], a.heldSum[i] = a.sentSum[i]+more.sentSum[i], a.heldSum[i]+more.heldSum[i]
@@ -161,7 +163,6 @@ func sumWith(add func(...*summary.Period) (*summary.Period, error), parts []*Bod
 		}
 	}
 	sum = accounts(parts)
-	sum.late = lateOf(parts)
 	sum.period, err = add(periods...)
 	return sum, err
 }
@@ -184,9 +185,17 @@ func accounts(parts []*Body) *Body {
 
 // Bytes returns the encoding: a section of accounts, which may grow, and then the period or the window.
 func (b *Body) Bytes() []byte {
-	head := wire.AppendBytes(wire.AppendInt(wire.AppendBool(nil, b.window != nil), max(b.stripes, b.late.flag())), b.region)
+	flags, optional := byte(0), b.encodeSections()
+	if b.window != nil {
+		flags |= isWindowFlag
+	}
+	if optional != nil {
+		flags |= hasSectionsFlag
+	}
+	head := wire.AppendBytes(wire.AppendInt([]byte{flags}, b.stripes), b.region)
 	head = b.own.append(binary.AppendUvarint(head, b.groups), b.window != nil)
-	encoded := wire.AppendBytes(nil, b.late.append(b.appendTenure(appendMarks(b.live.append(head, b.window != nil), b.marks))))
+	head = append(appendMarks(b.live.append(head, b.window != nil), b.marks), optional...)
+	encoded := wire.AppendBytes(nil, b.appendTenure(head))
 	if b.window != nil {
 		return b.window.Append(encoded)
 	}
@@ -238,11 +247,13 @@ func readAccount(r *wire.Reader, ofWindow bool) (a account) {
 func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
 	r = wire.NewReader(encoded)
 	head := wire.NewReader(r.Bytes(len(encoded)))
-	isWindow = head.Bool()
+	flags := head.Int(isWindowFlag | hasSectionsFlag)
+	isWindow = flags&isWindowFlag != 0
 	b = &Body{stripes: head.Int(engine.MaxStripes), region: string(head.Bytes(ident.MaxName)), groups: head.Uvarint(), own: readAccount(head, isWindow), live: readAccount(head, isWindow)}
-	b.marks = readMarks(head)
-	b.readTenure(head, isWindow)
-	if b.readLate(head); head.Err() != nil {
+	if b.marks = readMarks(head); flags&hasSectionsFlag != 0 {
+		b.readSections(head)
+	}
+	if b.readTenure(head, isWindow); head.Err() != nil { // In the sums of ac96335f, names of late rows may follow.
 		r.Fail("bad accounts")
 	}
 	return b, isWindow, r

@@ -207,7 +207,7 @@ func TestALateHourReplacesTheOneThatWasKept(t *testing.T) {
 	}
 	var late []settle.Row
 	for _, rows := range hours {
-		late = append(late, settle.Row{Key: settle.Key{Period: hour}, Body: must(figures.Over(rows, nil))})
+		late = append(late, settle.Row{Key: settle.Key{Period: hour}, Body: must(figures.Join(rows))})
 	}
 	s.addTree(late, func(int) bool { return true })
 	w, sums := s.read(hour)

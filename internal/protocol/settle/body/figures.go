@@ -117,7 +117,7 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 	sum, err := fold(rows, func(row settle.Row) (*Body, error) {
 		b := f.decode(row, selection{})
 		if b.marks, b.tenure, b.claims = nil, (Tenure{}), nil; row.Level == settle.Process {
-			b.late = namesOf(row, b)
+			b.dropNames()
 		} else if row.Level == settle.Region {
 			b.leaveRegion(row.ID.Region)
 		}
@@ -129,8 +129,8 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 		return sumWith(summary.AddClusters, parts)
 	})
 	if err == nil && rows[0].Level == settle.Process {
-		if unpaid := f.unpaid(rows); unpaid != nil {
-			sum, err = Sum(sum, unpaid)
+		if arrears := f.arrears(rows); arrears != nil {
+			sum, err = Sum(sum, arrears)
 		}
 	}
 	return encode(sum, err)
@@ -145,13 +145,15 @@ func (b *Body) leaveRegion(region uint32) {
 }
 
 // Reopen implements settle.Figures.
-func (f Figures) Reopen(encoded []byte) []byte {
+func (f Figures) Reopen(encoded []byte, after int64) []byte {
 	defer f.Turns.Take(len(encoded))()
 	b, err := Decode(encoded)
-	if err != nil || b.period == nil || !b.period.CoversAny() {
+	if err != nil || b.period == nil {
 		return nil
 	}
-	b.period = b.period.Covering(nil)
+	if b.period = b.period.UncoveredAfter(after); b.period == nil {
+		return nil
+	}
 	return b.Bytes()
 }
 
@@ -184,29 +186,42 @@ func (b *Body) Split() (parts [settle.Slices][]byte, err error) {
 }
 
 func (a account) slice(i int) (part account) {
-	if part.held[i] = a.held[i]; i == 0 {
-		part.sent = a.sent
+	if part.held[i], part.amended.held[i] = a.held[i], a.amended.held[i]; i == 0 {
+		part.sent, part.amended.sent, part.amended.writes = a.sent, a.amended.sent, a.amended.writes
 	}
 	return part
 }
 
-// rollsUp reports whether rows are the minutes of one hour on their way up the tree.
-func rollsUp(rows []settle.Row) bool {
-	return len(rows) > 0 && rows[0].Level < settle.History &&
-		!slices.ContainsFunc(rows, func(r settle.Row) bool {
-			return r.Span != settle.Minute || r.In(settle.Hour) != rows[0].In(settle.Hour)
-		})
+// Join implements settle.Figures.
+func (f Figures) Join(rows []settle.Row) ([]byte, error) {
+	defer f.Turns.Take(bytesOf(rows))()
+	return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, selection{}), nil },
+		func(parts []*Body) (*Body, error) { return sumWith(summary.JoinPeriods, parts) }))
 }
 
-// Over implements settle.Figures. Its result can be given to Add only if it has all the metrics of minutes of one hour.
-func (f Figures) Over(rows []settle.Row, metrics []string, labels ...string) ([]byte, error) {
-	defer f.Turns.Take(bytesOf(rows))()
-	if len(metrics)+len(labels) == 0 && rollsUp(rows) {
-		return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, selection{}), nil },
-			func(parts []*Body) (*Body, error) { return sumWith(summary.JoinPeriods, parts) }))
+// addBookings decodes and adds up some rows of one source and period.
+func (f Figures) addBookings(rows []settle.Row, wanted selection) (*Body, error) {
+	if len(rows) == 1 {
+		return f.decode(rows[0], wanted), nil
 	}
+	return fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, wanted), nil }, func(parts []*Body) (*Body, error) { return Sum(parts...) })
+}
+
+// Over implements settle.Figures.
+func (f Figures) Over(rows []settle.Row, metrics []string, labels ...string) ([]byte, error) {
+	if len(rows) == 1 && rows[0].Level == settle.Process && len(metrics)+len(labels) == 0 {
+		return f.Join(rows)
+	}
+	bookings := map[settle.Period][]settle.Row{}
+	var periods []settle.Row // Each has its first row.
+	for _, row := range rows {
+		if bookings[row.Period] = append(bookings[row.Period], row); len(bookings[row.Period]) == 1 {
+			periods = append(periods, row)
+		}
+	}
+	defer f.Turns.Take(bytesOf(rows))()
 	wanted := selectionFor(rows, metrics, labels)
-	sum, err := fold(rows, func(row settle.Row) (*Body, error) { return f.closed(row, wanted) }, func(parts []*Body) (*Body, error) {
+	sum, err := fold(periods, func(row settle.Row) (*Body, error) { return f.closed(bookings[row.Period], wanted) }, func(parts []*Body) (*Body, error) {
 		first, last := parts[0].window.First, parts[0].window.Last()
 		for _, part := range parts {
 			first, last = min(first, part.window.First), max(last, part.window.Last())
@@ -237,10 +252,14 @@ func (f Figures) span(p settle.Period) (first, last int64) {
 	return f.Epochs.OfMinutes(p.Start/60, p.Span.Seconds()/60)
 }
 
-// closed decodes a row as a window.
-func (f Figures) closed(row settle.Row, wanted selection) (*Body, error) {
-	first, last := f.span(row.Period)
-	return f.decode(row, wanted).closed(row.Level, first, last)
+// closed adds up the rows of one source and period as a window.
+func (f Figures) closed(rows []settle.Row, wanted selection) (*Body, error) {
+	sum, err := f.addBookings(rows, wanted)
+	if err != nil {
+		return nil, err
+	}
+	first, last := f.span(rows[0].Period)
+	return sum.closed(rows[0].Level, first, last)
 }
 
 // closed returns the window of a row of some level, which is of the epochs from first to last.
@@ -271,6 +290,7 @@ func (f Figures) Best(rows []settle.Row, metrics []string, labels ...string) ([]
 	}
 	own, answers, wanted := new(Body), map[int64][]settle.Row{}, selectionFor(rows, metrics, labels)
 	var kept *Body
+	var bookings []settle.Row
 	var err error
 	for _, row := range rows {
 		switch {
@@ -278,10 +298,13 @@ func (f Figures) Best(rows []settle.Row, metrics []string, labels ...string) ([]
 		case row.Level == settle.Live:
 			answers[row.Start] = append(answers[row.Start], row)
 		case row.Level == settle.History:
-			kept, err = f.closed(row, wanted)
+			kept, err = f.closed([]settle.Row{row}, wanted)
 		default:
-			own = f.decode(row, wanted)
+			bookings = append(bookings, row)
 		}
+	}
+	if err == nil && bookings != nil {
+		own, err = f.addBookings(bookings, wanted)
 	}
 	if err != nil {
 		return nil, err

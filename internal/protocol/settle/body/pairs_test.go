@@ -41,3 +41,11 @@ func TestRowsThatAreAddedInPairsKeepEveryWrite(t *testing.T) {
 		t.Errorf("the minute has %d errors of %d, from %d nodes, and owes %d", sums[1], nodes*users, w.Counted, w.Owed)
 	}
 }
+
+func sumAt(level settle.Level, rows ...settle.Row) settle.Row {
+	sum := settle.Row{Key: settle.Key{Source: settle.Source{Level: level}, Period: minute}, Body: must(figures.Add(rows))}
+	for _, row := range rows {
+		sum.Weight += row.Weight
+	}
+	return sum
+}

@@ -67,25 +67,41 @@ type Proof struct {
 	Lacks int64
 	// Lost is the node-epochs that slice 0 counts, and that some wanted slice has in neither view.
 	Lost int64
+	// Amended is how many writes that no window waits for have been added, to any metric.
+	Amended int64
+	// Hollow is set if some wanted slice lacks processes' rows, and most of what slice 0 says that the live answers put into it.
+	Hollow bool
+	// Rebuilt is set if slice 0 lacks processes' rows, and the live answers of most of its node-epochs.
+	Rebuilt bool
 }
 
-// Compare returns how many node-epochs the processes' rows have put into the wanted slices, and some regions' rows do not hold.
+// Compare proves some regions' rows against the fleet's. Lost are the node-epochs of the wanted slices that they do not hold.
 // They match only if they hold no more either, since a read of the fleet's rows would then have less than theirs.
-func (s Slices) Compare(regions iter.Seq[*Slices], wanted []int) (lost int64, match bool) {
+func (s Slices) Compare(regions iter.Seq[*Slices], wanted []int) (proof Proof) {
 	if s[0] == nil {
-		return 0, false
+		return proof
 	}
-	match = true
+	proof.Matched = true
 	for _, i := range wanted {
-		rest := s[0].own.sent[i]
+		rest, checksum := s[0].own.sent[i], s[0].own.amended.sent[i]
 		for region := range regions {
 			if region[0] != nil && region[i] != nil {
-				rest -= region[i].own.held[i]
+				rest, checksum = rest-region[i].own.held[i], checksum-region[i].own.amended.held[i]
 			}
 		}
-		lost, match = max(lost, rest), match && rest == 0
+		proof.Lost, proof.Matched = max(proof.Lost, rest), proof.Matched && rest == 0 && checksum == 0
+		proof.Hollow = proof.Hollow || s[0].live.sent[i] > 0 && 2*rest > max(s[0].own.sent[i], s[0].live.sent[i])
 	}
-	return lost, match
+	return proof
+}
+
+// within returns a slice's window. A slice knows only of the nodes that have metrics in it, so it may expect fewer than slice 0 does.
+// Its live view then owes less too. The epochs cannot be told apart any more, so coverage is taken over the most that any expected.
+func (b *Body) within(counts *Body) *summary.Window {
+	if b.window.NodeEpochs < counts.window.NodeEpochs && b.live.owed != counts.live.owed {
+		return b.window.OutOf(counts.window.MostExpected)
+	}
+	return b.window
 }
 
 // Window returns the figures of the epochs from first to last, which all the bodies span. A wanted slice that has less than slice 0
@@ -94,22 +110,26 @@ func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, proo
 	if s[0] == nil {
 		return summary.Blank(first, last), Proof{}
 	}
-	w, proof = s[0].window, Proof{Matched: true, Lacks: s[0].own.owed}
+	w, proof = s[0].window, Proof{Matched: true, Lacks: s[0].own.owed, Amended: s[0].own.amended.writes}
+	answered := w.NodeEpochs + w.Owed - s[0].live.owed
+	proof.Rebuilt = s[0].own.owed > 0 && 2*answered < w.NodeEpochs
 	var owed, behind int64
 	for _, i := range wanted {
 		slice := s[i]
 		if slice == nil {
 			slice = &Body{window: summary.Blank(first, last)}
 		}
-		w = w.WithSlice(i, slice.window)
+		w = w.WithSlice(i, slice.within(s[0]))
 		own, live := max(s[0].own.sent[i]-slice.own.held[i], 0), max(s[0].live.sent[i]-slice.live.held[i], 0)
+		proof.Hollow = proof.Hollow || own > 0 && 2*live > s[0].live.sent[i]
 		either := s[0].window.Owed + own + live
 		if !s[0].own.matches(slice.own, i) || !s[0].live.matches(slice.live, i) {
 			either = max(either, 1)
 		}
 		least := min(s[0].own.owed+own, s[0].live.owed+live, either)
 		owed, behind = max(owed, least), max(behind, min(least-s[0].window.Owed, own+live))
-		proof.Matched, proof.Lacks = proof.Matched && s[0].own.sent[i] == slice.own.held[i], max(proof.Lacks, s[0].own.owed+own)
+		proof.Matched = proof.Matched && s[0].own.sent[i] == slice.own.held[i] && s[0].own.amended.sent[i] == slice.own.amended.held[i]
+		proof.Lacks = max(proof.Lacks, s[0].own.owed+own)
 	}
 	if w.Owed = max(w.Owed, owed); behind > 0 && !summary.NearlyAll(w.Counted-int(min(behind, summary.MaxNodes)), w.Expected) {
 		w.Partial = max(w.Partial, 1)

@@ -3,14 +3,11 @@ package body
 import (
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"math"
 	"slices"
 
-	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
-	"peerstat/internal/protocol/settle"
 )
 
 // Any process of a name covers the name's id, so covers cannot show that a second one is missing. A process that knows of
@@ -18,7 +15,7 @@ import (
 
 // Tenure says which of a name's processes has made a row. Only a process's own rows have one.
 type Tenure struct {
-	// Disk is shared by processes that carry on one log. It is zero in an operator's word that the name has nothing more to deliver.
+	// Disk is shared by processes that carry on one log. It is zero in a write-off, after which the name has nothing more to deliver.
 	Disk uint32
 	// Seat is shared only by processes that cannot run at once. It is zero if it is not known.
 	Seat uint32
@@ -27,6 +24,8 @@ type Tenure struct {
 	// Last is the row's last epoch, and Ended is set if the process took no write after it.
 	Last  int64
 	Ended bool
+	// Ephemeral is set if the disk goes with the process.
+	Ephemeral bool
 }
 
 // Compare orders tenures by time.
@@ -46,14 +45,19 @@ type Claim struct {
 type ClaimKind uint8
 
 // An Owed epoch is open until it is paid. A Lasting one keeps all later epochs open too, and so does a Held one, which owes nothing. Waived pays any claim on the disk.
+// So does GivenUp, but the node counts as written off in those of the epochs that the disk does not deliver.
 const (
 	Waived ClaimKind = iota
 	Owed
 	Lasting
 	Held
+	GivenUp
 )
 
 const maxClaims = 1 << 12
+
+// ephemeralBit is stored above any count of processes.
+const ephemeralBit = 1 << 30
 
 // Signed returns a body with the tenure of its process, and with more claims. The given one may be nil.
 func Signed(b *Body, by Tenure, claims ...Claim) *Body {
@@ -100,78 +104,23 @@ func merged(claims []Claim) (joined []Claim) {
 
 func (c Claim) has(epoch int64) bool { return c.First <= epoch && epoch <= c.Last }
 
-// unpaid returns a body that counts the claims among processes' rows of one period which none of them pays, or nil if there are none.
-func (f Figures) unpaid(rows []settle.Row) *Body {
-	names := map[ident.ID][]*Body{}
-	for _, row := range rows {
-		if head, _, _ := decodeHead(row.Body); head.claims != nil { // A bad row is taken for one of no node.
-			names[row.ID] = nil
-		}
-	}
-	if len(names) == 0 {
-		return nil
-	}
-	for _, row := range rows {
-		if others, ok := names[row.ID]; ok {
-			names[row.ID] = append(others, f.decode(row, selection{metrics: []string{" "}}))
-		}
-	}
-	first, last := f.span(rows[0].Period)
-	owed, lasting := make([]int, last-first+1), make([]int, last-first+1)
-	for id, bodies := range names {
-		for i := range owed {
-			for kind := range maps.Values(unpaidIn(first+int64(i), id, bodies)) {
-				if kind != Held {
-					owed[i]++
-				}
-				if kind != Owed {
-					lasting[i]++
-				}
-			}
-		}
-	}
-	if slices.Max(owed)+slices.Max(lasting) == 0 {
-		return nil
-	}
-	return &Body{period: summary.Awaiting(first, owed, lasting), late: lateNames{all: true}}
-}
-
-// unpaidIn returns the disks that one name's rows claim in an epoch, and lack.
-func unpaidIn(epoch int64, id ident.ID, bodies []*Body) map[uint32]ClaimKind {
-	disks, seekers := map[uint32]ClaimKind{}, map[uint32]bool{}
-	for _, b := range bodies {
-		seekers[b.tenure.Disk] = seekers[b.tenure.Disk] || slices.ContainsFunc(b.claims, func(c Claim) bool { return c.Disk == 0 && c.has(epoch) })
-	}
-	for _, claimant := range bodies {
-		for _, c := range claimant.claims {
-			pays := func(b *Body) bool {
-				t, ran := b.Tenure()
-				isAwaited := t.Disk == c.Disk || t.Disk == 0 || c.Disk == 0 && !seekers[t.Disk]
-				return ran && isAwaited && b.period != nil && b.Covers(epoch).Has(id) ||
-					slices.ContainsFunc(b.claims, func(o Claim) bool { return o.Kind == Waived && o.Disk == c.Disk && o.has(epoch) })
-			}
-			if c.has(epoch) && !slices.ContainsFunc(bodies, pays) {
-				disks[c.Disk] = max(disks[c.Disk], c.Kind)
-			}
-		}
-	}
-	return disks
-}
-
 // appendTenure leaves out the fields that are empty and end the head. A period says its last epoch itself.
 func (b *Body) appendTenure(head []byte) []byte {
-	if b.tenure == (Tenure{}) && b.late.names == nil {
+	if b.tenure == (Tenure{}) {
 		return head
 	}
 	nth := 2 * b.tenure.Nth
 	if b.tenure.Ended {
 		nth++
 	}
+	if b.tenure.Ephemeral {
+		nth |= ephemeralBit
+	}
 	head = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(wire.AppendInt(head, nth), b.tenure.Disk), b.tenure.Seat)
 	if b.window != nil {
 		head = binary.AppendVarint(head, b.tenure.Last)
 	}
-	if b.claims != nil || b.late.names != nil {
+	if b.claims != nil {
 		head = wire.AppendInt(head, len(b.claims))
 	}
 	for _, c := range b.claims {
@@ -186,7 +135,7 @@ func (b *Body) readTenure(head *wire.Reader, isWindow bool) {
 		return
 	}
 	nth := head.Int(math.MaxInt32)
-	if b.tenure = (Tenure{Nth: nth / 2, Ended: nth%2 == 1, Disk: head.Uint32(), Seat: head.Uint32()}); isWindow {
+	if b.tenure = (Tenure{Nth: nth % ephemeralBit / 2, Ended: nth%2 == 1, Ephemeral: nth >= ephemeralBit, Disk: head.Uint32(), Seat: head.Uint32()}); isWindow {
 		b.tenure.Last = head.Varint()
 	}
 	if head.Len() == 0 {

@@ -53,6 +53,18 @@ func (a *Alert) Key() Key { return Key{a.Rule, model.LabelsToSignature(a.Labels)
 // Firing reports whether the alert has fired, and is not resolved.
 func (a *Alert) Firing() bool { return a != nil && a.Fired != 0 && a.Resolved == 0 }
 
+// NoLaterThan returns a firing alert with none of its epochs after one. It may have been raised by a clock that has been set back since.
+func (a Alert) NoLaterThan(epoch int64) *Alert {
+	for _, at := range []*int64{&a.Active, &a.Seen, &a.Fired, &a.Lapsed, &a.Due, &a.Heard} {
+		*at = min(*at, epoch)
+	}
+	a.Told = maps.Clone(a.Told)
+	for receiver, at := range a.Told {
+		a.Told[receiver] = min(at, epoch)
+	}
+	return &a
+}
+
 // Tell notes that a receiver has been told of an epoch, and reports whether that is news.
 func (a *Alert) Tell(receiver uint32, epoch int64) bool {
 	if epoch <= a.Told[receiver] {

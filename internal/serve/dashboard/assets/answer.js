@@ -15,6 +15,8 @@ export const covered = (answer) => Math.min(answer.counted, answer.labelled_coun
 // A newcomer has taken the place of each other node that has departed.
 export const unreplaced = (answer) => (answer.departed ?? 0) - (answer.replaced ?? 0);
 export const closeTime = (answer) => (answer.epoch + 1) * answer.epoch_seconds;
+// startTime is when a window or a step began. A single epoch is dated by its close alone.
+export const startTime = (answer) => (answer.window ? answer.window.first_epoch * answer.epoch_seconds : closeTime(answer));
 // spanOf returns the seconds that one of an answer's metrics is over.
 export function spanOf({ filled_epochs = 0 }, { window, epoch_seconds }) {
   const { epochs = 1, missing_epochs = 0 } = window ?? {};
@@ -159,7 +161,11 @@ export function shortfalls(m, holder) {
   ].filter(Boolean);
 }
 
-export const lackingEpochs = ({ window }) => window?.missing_epochs > 0 && `lacks ${count(window.missing_epochs)} of ${several(window.epochs, "epochs")}`;
+// lackingEpochs says how many of a window's epochs a metric has nothing of. Dated writes fill those that had no answer.
+export function lackingEpochs(answer, m = {}) {
+  const lacking = answer.window && answer.window.epochs - Math.round(spanOf(m, answer) / answer.epoch_seconds);
+  return lacking > 0 && `lacks ${count(lacking)} of ${several(answer.window.epochs, "epochs")}`;
+}
 
 export function errorWords(at) {
   if (at.value == null && at.low == null && at.high == null) return "with no known bounds";

@@ -14,7 +14,7 @@ import { Missing } from "./missing.js";
 import { Names } from "./names.js";
 import { showNotices } from "./notices.js";
 import { Breakdown, showRegions } from "./regions.js";
-import { Steps } from "./steps.js";
+import { FittedSteps } from "./steps.js";
 import { Tail } from "./tail.js";
 import { change, chosen, follow, moment, query, view } from "./view.js";
 
@@ -24,7 +24,7 @@ const STALE_WINDOW_EPOCHS = 3;
 const RENEW_SECONDS = 60;
 
 const feed = new Feed(draw);
-const steps = new Steps(draw);
+const steps = new FittedSteps(draw);
 const names = new Names(draw);
 const breakdown = new Breakdown(draw);
 const tail = new Tail(draw, names);
@@ -37,7 +37,7 @@ let drawn; // what was fresh when the page was last drawn
 
 // inView returns the answer for the tiles and tables, or the error that came instead, or neither while it is awaited.
 function inView() {
-  const params = [...query(), ...moment(view.at, feed.node?.epoch_seconds), ["region_counts", true]];
+  const params = [...query(), ...moment(view.at, feed.node?.epoch_seconds, newestEpoch()), ["region_counts", true]];
   const current = feed.current();
   const wanted = feed.connected && Boolean(view.at || view.window);
   const settled = view.at && other.reply && lastingFigures(other.reply);
@@ -60,6 +60,8 @@ function secondsWanted() {
   return Math.max(Number(view.range), window ? (newestEpoch() - window.first_epoch) * epoch_seconds : 0);
 }
 
+const secondsInView = () => Math.max(Number(view.range), Math.round((other.reply?.window?.epochs ?? 0) * feed.node.epoch_seconds));
+
 // chooseFirst gives each picker that has no metric the first on offer, and reports whether the view changed.
 function chooseFirst() {
   const first = Object.entries(KINDS).filter(([id]) => !view[id]).map(([id, kinds]) => [id, names.first(kinds)]);
@@ -74,7 +76,7 @@ function draw() {
   const present = feed.connected && hasFigures(feed.current()) ? feed.current() : undefined;
   const held = markVanished(feed.answers(), chosen());
   const lastFed = held.findLast((a) => a.feeding > 0)?.epoch;
-  if (feed.connected) names.keepUp(newestEpoch(), lastFed, !(view.spread && view.counter));
+  if (feed.connected) names.keepUp(newestEpoch(), lastFed, !(view.spread && view.counter), secondsInView());
   const seen = inView();
   const answer = seen.answer && hasFigures(seen.answer) ? seen.answer : undefined;
   drawn = freshness(seen);
@@ -95,9 +97,7 @@ function draw() {
   breakdown.show(answer, present, held, newestEpoch());
   tail.show(answer, held, newestEpoch());
   missing.show(present);
-  // Steps end before the present, so only the live answers since then say whether a trouble lasts.
-  const lately = healed ? everyEpoch(held, Number(view.range), feed.past).filter((a) => !(a.epoch <= range.at(-1)?.epoch)) : [];
-  showIncidents(range, lately, healed ? steps.loading : feed.past.loading);
+  showIncidents(range, healed ? everyEpoch(held, Number(view.range), feed.past) : [], healed ? steps.loading : feed.past.loading);
   showAge(answer);
 }
 

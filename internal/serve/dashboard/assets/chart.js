@@ -1,7 +1,7 @@
 // A time chart of answers, shaded where they lacked a region, were partial or absent, or lack the chart's metric or part of it.
 // uPlot is given every value as a share of the axis, so that no magnitude is beyond it.
 
-import { closeTime, words } from "./answer.js";
+import { closeTime, startTime, words } from "./answer.js";
 import { clock, legible, number, tickLabels, timeLabels } from "./format.js";
 import { toneOf } from "./incidents.js";
 import { place, timeTicks, valueTicks } from "./scale.js";
@@ -23,7 +23,7 @@ export class Chart {
   #marked;
   #choice;
 
-  // format words a value, ticks fixes the axis, and choose is called with an epoch that is clicked.
+  // format words a value, ticks fixes the axis, and choose is called with the answer that is clicked.
   constructor(holder, options) {
     [this.#holder, this.#options] = [holder, { format: number, ...options }];
     new ResizeObserver(() => this.#plot?.setSize({ width: holder.clientWidth, height: options.height })).observe(holder);
@@ -40,7 +40,7 @@ export class Chart {
     const ends = this.#figures.flat().flatMap((f) => (f?.value == null ? [f?.low, f?.high] : [f.value]));
     this.#ticks = ticks ?? valueTicks(ends.filter(Number.isFinite));
     this.#labels = ticks ? ticks.map((v) => format(v)) : tickLabels(this.#ticks);
-    const data = [answers.map(closeTime), ...this.#figures.map((line) => line.map((f) => (f?.value == null ? null : place(this.#ticks, f.value))))];
+    const data = [answers.map(middle), ...this.#figures.map((line) => line.map((f) => (f?.value == null ? null : place(this.#ticks, f.value))))];
     if (!same) return this.#build(data);
     this.#plot.setData(data);
     // uPlot's own scale never changes, so it must be told that the ticks may have.
@@ -58,7 +58,7 @@ export class Chart {
       height,
       padding: [10, 26, 0, 0],
       cursor: { y: false, drag: { x: false }, sync: { key: "time" } },
-      scales: { x: { time: false, range: (plot) => span(plot.data[0]) }, y: { range: () => [0, 1.04] } },
+      scales: { x: { time: false, range: () => span(this.#answers) }, y: { range: () => [0, 1.04] } },
       axes: [
         {
           ...axis,
@@ -74,7 +74,7 @@ export class Chart {
         },
       ],
       series: [
-        { label: "close", value: (plot, _, __, i) => clock(plot.data[0][i ?? resting()]) },
+        { label: "time", value: (_, __, ___, i) => timeWords(this.#answers[i ?? resting()]) },
         ...this.#lines.map((line, l) => ({
           label: legible(line.label),
           stroke: () => colour(line.colour),
@@ -88,7 +88,10 @@ export class Chart {
       hooks: { drawClear: [(plot) => this.#paint(plot)] },
     };
     const plot = (this.#plot = new uPlot(options, data, this.#holder));
-    plot.over.onclick = (event) => this.#answers.length && choose(this.#answers[plot.posToIdx(event.offsetX)].epoch);
+    plot.over.onclick = (event) => {
+      const time = plot.posToVal(event.offsetX, "x");
+      if (this.#answers.length) choose(this.#answers.find((a) => time <= extent(a)[1]) ?? this.#answers.at(-1));
+    };
   }
 
   // paint draws what lies behind the lines: shades, brackets that have no value, and the marked span.
@@ -97,8 +100,7 @@ export class Chart {
     const x = (t) => Math.round(Math.min(Math.max(plot.valToPos(t, "x", true), bbox.left), bbox.left + bbox.width));
     const y = (v, unbounded) => (v == null ? unbounded : plot.valToPos(place(this.#ticks, v), "y", true));
     const column = (a, top = bbox.top, bottom = bbox.top + bbox.height) => {
-      const half = ((a.window?.epochs ?? 1) * a.epoch_seconds) / 2;
-      const [from, to] = [x(closeTime(a) - half), x(closeTime(a) + half)];
+      const [from, to] = extent(a).map(x);
       ctx.fillRect(from, top, Math.max(to - from, 1), Math.max(bottom - top, 2));
     };
     ctx.save();
@@ -114,7 +116,7 @@ export class Chart {
     });
     const marked = this.#answers.filter((a) => a.epoch >= this.#marked?.first && a.epoch <= this.#marked?.last);
     if (marked.length) {
-      const [from, to] = [x(closeTime(marked[0])), x(closeTime(marked.at(-1)))];
+      const [from, to] = [x(startTime(marked[0])), x(closeTime(marked.at(-1)))];
       Object.assign(ctx, { globalAlpha: 0.6, strokeStyle: colour("text"), lineWidth: devicePixelRatio });
       ctx.setLineDash([4, 4]);
       ctx.strokeRect(from, bbox.top, to - from, bbox.height);
@@ -123,9 +125,15 @@ export class Chart {
   }
 }
 
-function span(times) {
-  const to = times.at(-1) ?? Date.now() / 1000;
-  return [times.length > 1 ? times[0] : to - 30, to];
+// A step is drawn over the time that it covers, and a single epoch around its close.
+const middle = (a) => (startTime(a) + closeTime(a)) / 2;
+const extent = (a) => (a.window ? [startTime(a), closeTime(a)] : [closeTime(a) - a.epoch_seconds / 2, closeTime(a) + a.epoch_seconds / 2]);
+const timeWords = (a) => (a?.window ? `${clock(startTime(a))} to ${clock(closeTime(a))}` : clock(a && closeTime(a)));
+
+function span(answers) {
+  const to = answers.length ? closeTime(answers.at(-1)) : Date.now() / 1000;
+  const from = answers.length ? startTime(answers[0]) : to;
+  return [from < to ? from : to - 30, to];
 }
 
 function lonely(values) {

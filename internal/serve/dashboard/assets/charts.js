@@ -10,7 +10,7 @@ import { byLabels, goTo, slowestFirst, view } from "./view.js";
 
 const [LINES, LEADERS] = [6, 3];
 
-const choose = (epoch) => goTo(epoch);
+const choose = (point) => goTo(point);
 const spreadChart = new Chart(byId("spread-chart"), { height: 200, choose });
 const counterChart = new Chart(byId("counter-chart"), { height: 140, choose });
 const coverageChart = new Chart(byId("coverage-chart"), { height: 140, choose, format: percent, ticks: [0, 0.5, 1] });
@@ -72,5 +72,5 @@ export function showCharts(range, shown) {
 function sourceWords(range) {
   if (!stepFor(Number(view.range))) return "The charts show live answers. Those over more than an hour show what has healed since.";
   const last = range.at(-1);
-  return last ? `The charts end at ${clock(closeTime(last))}${last.unfinished ? ", so their last step is shorter" : ""}. Incidents also cover the last hour.` : "";
+  return last ? `The charts end at ${clock(closeTime(last))}${last.unfinished ? ", so their last step is shorter" : ""}. Incidents list the last hour by its live answers.` : "";
 }

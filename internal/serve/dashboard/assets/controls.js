@@ -12,6 +12,7 @@ const MOST_LABELS = 40;
 export class Controls {
   #names;
   #offered = {}; // what each picker was last filled for
+  #points = []; // those of the charts
   #typed = {}; // what each field was last set to
 
   // epoch returns the newest one's number.
@@ -23,14 +24,14 @@ export class Controls {
       byId(id).onchange = ({ target }) => {
         if (target.value !== MORE) return change({ [id]: target.value });
         target.value = view[id];
-        names.ask(epoch(), "1h");
+        names.ask(epoch(), { whole: true });
       };
     }
     // A drag is one step for the browser's Back.
     byId("at").onchange = ({ target }) => {
       const options = { replace: Boolean(view.at) };
       if (target.value === target.max) change({ at: "" }, options);
-      else goTo(target.value, options);
+      else goTo(this.#points[Math.round((target.value - target.min) / target.step)], options);
     };
     for (const order of ORDERS) byId(order).onclick = () => change({ order });
     byId("now").onclick = () => change({ at: "" });
@@ -46,6 +47,7 @@ export class Controls {
     }
     for (const order of ORDERS) byId(order).ariaPressed = String(view.order === order);
     this.#showLabels();
+    if (!byId("at").matches(":active")) this.#points = range;
     showMoment(range);
   }
 
@@ -60,7 +62,7 @@ export class Controls {
       return group;
     });
     const none = view[id] ? [] : [new Option("None yet", "")];
-    fill(byId(id), [...none, ...groups.filter((group) => group.children.length), new Option("List the whole hour's…", MORE)]);
+    fill(byId(id), [...none, ...groups.filter((group) => group.children.length), new Option("List all of that time…", MORE)]);
     byId(id).value = view[id];
   }
 
@@ -82,6 +84,9 @@ function showMoment(range) {
   byId("now").classList.toggle("idle", !view.at);
   if (range.length === 0 || slider.matches(":active")) return;
   const [first, last] = [range[0], range.at(-1)];
-  Object.assign(slider, { min: first.epoch, max: last.epoch, step: first.window?.epochs ?? 1, value: view.at || last.epoch });
+  // The slider has a notch for each point. The newest epoch is the present, but the last step is not, so steps get one more.
+  const [step, now] = first.window ? [first.window.epochs, range.length] : [1, range.length - 1];
+  const notch = view.at ? range.findIndex((a) => a.epoch >= Number(view.at)) : -1;
+  Object.assign(slider, { min: first.epoch, max: first.epoch + now * step, step, value: first.epoch + (notch < 0 ? now : notch) * step });
   slider.ariaValueText = view.at ? clock(closeTime({ ...last, epoch: Math.min(Number(view.at), last.epoch) })) : "now";
 }

@@ -18,7 +18,7 @@ function tile(id, title, value, note, doubt) {
   line.classList.toggle("doubt", Boolean(doubt));
 }
 
-const caveats = (m, answer) => [...shortfalls(m, answer), lackingEpochs(answer)].filter(Boolean).map((text) => `; ${text}`).join("");
+const caveats = (m, answer) => [...shortfalls(m, answer), lackingEpochs(answer, m)].filter(Boolean).map((text) => `; ${text}`).join("");
 const doubtful = (m, answer) => m && (isShort(m, answer) || answer.status === "partial");
 
 // absence says why an answer has no figure for a picker, and no more than the page knows.
@@ -34,7 +34,7 @@ function absence(answer, choice, what, listedAt) {
 
 // sources says how many nodes a total is from. For a window the agent gives the fewest of any epoch.
 function sources(counter, answer) {
-  if (counter.intermittent) return "";
+  if (counter.intermittent || !answer.counted) return "";
   return ` from ${answer.window ? "at least " : ""}${several(counter.count ?? counter.nodes, "nodes")}${answer.window ? " in each epoch" : ""}`;
 }
 
@@ -61,7 +61,8 @@ export function showTiles(answer, held, listedAt) {
   const unfed = answer?.feeding < answer?.counted ? `; ${count(answer.counted - answer.feeding)} without readings` : "";
   const departed = answer?.departed ? `; ${count(answer.departed)} more departed` : "";
   const worst = answer && thinnest(answer, held);
-  const share = answer && `${percent(worst.counted / worst.expected)} of ${count(worst.expected)} expected${worst === answer ? unfed : ""}${departed}`;
+  const shareOfExpected = () => `${percent((worst.counted ?? 0) / worst.expected)} of ${count(worst.expected)} expected${worst === answer ? unfed : ""}${departed}`;
+  const share = answer && (worst.expected ? shareOfExpected() : "these figures are of dated writes alone");
   const fewest = worst?.counted > answer?.counted ? "Nodes counted at worst" : "Fewest nodes counted";
-  tile("counted", answer?.window ? fewest : "Nodes counted", answer ? count(worst.counted) : NONE, share);
+  tile("counted", answer?.window ? fewest : "Nodes counted", worst?.expected ? count(worst.counted ?? 0) : NONE, share);
 }

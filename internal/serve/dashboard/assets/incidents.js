@@ -1,6 +1,6 @@
 // Since when: the stretches of time in which something was wrong.
 
-import { closeTime, covered, hasFigures, isScarce, metric, missingRegions, split, unfetched, unreplaced } from "./answer.js";
+import { closeTime, covered, hasFigures, isScarce, metric, missingRegions, split, startTime, unfetched, unreplaced } from "./answer.js";
 import { byId, control, element, say, table } from "./dom.js";
 import { clock, count, list, several } from "./format.js";
 import { change, chosen, goTo } from "./view.js";
@@ -34,18 +34,28 @@ export function since(range, answer, test) {
   const before = range.filter((a) => a.epoch <= answer.epoch && hasFigures(a));
   if (before.at(-1)?.epoch !== answer.epoch || !test(before.at(-1))) return "";
   const start = before.findLastIndex((a) => !test(a)) + 1;
-  return `since ${clock(closeTime(before[start]))}${start === 0 ? " or earlier" : ""}`;
+  return `since ${clock(startTime(before[start]))}${start === 0 ? " or earlier" : ""}`;
 }
 
-// troubles lists what is wrong with an answer. A trouble lasts while its key stays, and its words are given all of its answers.
-function troubles(a) {
+// givenUp returns how many nodes that were missing from one answer are no longer expected in the next, and had not stopped cleanly.
+function givenUp(before, a) {
+  if (!before?.expected || !a.expected) return 0;
+  const missing = (b) => b.expected - b.counted - (b.restarting ?? 0);
+  const stopped = Math.max((a.departed ?? 0) - (before.departed ?? 0), 0);
+  return Math.min(missing(before) - missing(a), before.expected - a.expected) - stopped;
+}
+
+// troubles lists what is wrong with an answer, given the last one that had figures. A trouble lasts while its key stays, and its words are given all of its answers.
+function troubles(a, before) {
   const plain = (key) => ({ key, words: () => key });
   if (!hasFigures(a)) return [plain(a.outOfReach ? "Not fetched" : "No answer")];
   const missing = missingRegions(a);
   const ofMetrics = (what, test) => chosen().filter(test).map((choice) => ({ ...plain(`${what}: ${split(choice).name}`), choice }));
   const short = a.expected - a.counted > (a.restarting ?? 0) ? "Nodes missing" : "Nodes restarting";
   const shortRegions = (run) => [...new Set(run.flatMap((b) => b.short_regions.map((r) => r.name)))].sort();
+  const lost = givenUp(before, a);
   return [
+    lost > 0 && plain(`${several(lost, "nodes")} never came back, and ${lost === 1 ? "is" : "are"} no longer expected`),
     a.status === "partial" && plain("Partial answer"),
     missing.length && plain(`Nothing counted from ${list(missing, 4)}`),
     a.short_regions && { key: short, words: (run) => `${short} in ${list(shortRegions(run), 4)}` },
@@ -62,29 +72,32 @@ function troubles(a) {
 function runsOf(range) {
   const runs = [];
   let open = new Map();
+  let previous;
   for (const a of range) {
     const before = open;
     open = new Map([...before].filter(([, run]) => hasFigures(run.answers[0]) && (!hasFigures(a) || unfetched(a, run.choice))));
-    for (const { key, words, choice } of troubles(a)) {
+    // A step may reach past the epochs that follow it.
+    for (const { key, words, choice } of troubles(a, previous?.epoch < a.epoch ? previous : undefined)) {
       if (!before.has(key)) runs.push({ words, choice, answers: [] });
       open.set(key, before.get(key) ?? runs.at(-1));
       open.get(key).answers.push(a);
     }
+    if (hasFigures(a)) previous = a;
   }
   for (const run of open.values()) run.lasts = true;
   return runs;
 }
 
-// showIncidents is given the charts' points, and the single epochs since their last step.
+// showIncidents is given the charts' points. If those are steps, it is also given the last hour's epochs, which show outages that have healed since.
 export function showIncidents(points, lately, loading) {
-  const range = [...points, ...lately];
+  const range = [...points.filter((a) => !(a.window?.first_epoch >= lately[0]?.epoch)), ...lately];
   const runs = runsOf(range);
-  const link = (key, a, text) => control(`${key} ${a.epoch}`, text, () => (lately.includes(a) ? change({ at: String(a.epoch), window: "" }) : goTo(a.epoch)));
+  const link = (key, a, text) => control(`${key} ${a.epoch}`, text, () => (lately.includes(a) ? change({ at: String(a.epoch), window: "" }) : goTo(a)));
   const rows = runs.slice(-MOST_ROWS).reverse().map(({ words, answers, lasts }) => {
     const [first, last, what] = [answers[0], answers.at(-1), words(answers)];
     const worst = answers.reduce((a, b) => (covered(b) < covered(a) ? b : a));
     return [
-      link(what, first, clock(closeTime(first))),
+      link(what, first, clock(startTime(first))),
       element("span", { className: "time" }, lasts ? "now" : clock(closeTime(last))),
       what,
       hasFigures(worst) ? link(`fewest of ${what}`, worst, `${count(covered(worst))} / ${count(worst.expected)}`) : "",
@@ -94,6 +107,6 @@ export function showIncidents(points, lately, loading) {
   let note = "";
   if (loading) note = "Loading the history…";
   else if (runs.length > MOST_ROWS) note = `These are the newest ${MOST_ROWS} of ${count(runs.length)}.`;
-  else if (range.length > 0 && runs.length === 0) note = `None since ${clock(closeTime(range[0]))}.`;
+  else if (range.length > 0 && runs.length === 0) note = `None since ${clock(startTime(range[0]))}.`;
   say(byId("incidents-note"), note);
 }

@@ -3,6 +3,7 @@
 
 import { KINDS, metric } from "./answer.js";
 import { get } from "./api.js";
+import { HOUR } from "./steps.js";
 
 const MOST_EPOCHS_APART = 30;
 
@@ -12,6 +13,8 @@ export class Names {
   #lastFed; // the newest epoch that is known to have had readings
   #listedFed; // what that was when the last list was asked for
   #busy = false;
+  #seconds = HOUR; // how far back the view reaches
+  #listedSeconds = HOUR; // the furthest back that has been asked for
   // Every name that was ever listed stays, so that a silent metric's past stays in reach.
   #catalog = Object.fromEntries(Object.values(KINDS).flat().map((kind) => [kind, Object.create(null)]));
 
@@ -45,21 +48,24 @@ export class Names {
 
   // keepUp asks if the page has no list yet, and again if it lacks a metric and learns of readings, even past ones. Only labelled
   // metrics cost traffic to list, so it waits an epoch for each of those: looking then costs about as much as showing one.
-  keepUp(epoch, lastFed, lacking) {
-    this.#lastFed = lastFed;
+  // A view that reaches further back than before may have other metrics.
+  keepUp(epoch, lastFed, lacking, seconds) {
+    [this.#lastFed, this.#seconds] = [lastFed, Math.max(seconds, HOUR)];
+    if (lacking && !this.#busy && this.#seconds > this.#listedSeconds) this.ask(epoch);
     const looking = lacking && lastFed !== undefined && lastFed !== this.#listedFed;
     const labelled = this.choices(Object.keys(this.#catalog)).filter((choice) => this.labels(choice).length > 0).length;
     const due = Math.abs(epoch - this.#askedAt) >= Math.min(labelled, MOST_EPOCHS_APART);
     if (this.#askedAt === undefined || (due && (looking || this.error))) this.ask(epoch);
   }
 
-  // ask lists the newest epoch's metrics, at most once an epoch, or those of a window.
-  async ask(epoch, window) {
-    if (!window && (this.#busy || epoch === this.#askedAt)) return;
+  // ask lists the newest epoch's metrics, at most once an epoch, or those of the whole time in view.
+  async ask(epoch, { whole = this.#seconds > this.#listedSeconds } = {}) {
+    if (!whole && (this.#busy || epoch === this.#askedAt)) return;
     [this.#busy, this.#askedAt] = [true, epoch];
+    if (whole) this.#listedSeconds = Math.max(this.#listedSeconds, this.#seconds);
     const fed = this.#lastFed;
     try {
-      const catalog = await get("v1/names", window ? [["window", window]] : []);
+      const catalog = await get("v1/names", whole ? [["window", `${this.#seconds}s`]] : []);
       for (const [kind, known] of Object.entries(this.#catalog)) {
         for (const [name, labels] of Object.entries(catalog[kind] ?? {})) known[name] = [...new Set([...(known[name] ?? []), ...labels])];
       }

@@ -23,7 +23,7 @@ function failed(error) {
   }
   if (error.status === 401) return bad("refused", "Token refused.", "The agent is up, but does not take this page's token. Reload, and give a read token as the password.");
   if (!error.byAgent) return bad("disconnected", "No agent here.", `Something else replies at this address, with ${error.message}. Check the port, and any tunnel or proxy.`);
-  if (error.status === 400) return bad("bad view", "The agent cannot show this view.", error.message);
+  if (error.status === 400) return bad("bad view", "The agent cannot show this view.", error.message.replace(/; in a shell.*/, ""));
   return bad("refused", error.status === 429 ? "The agent is busy." : "The agent refuses this page.", error.message);
 }
 
@@ -51,6 +51,12 @@ function coverWords(a, range, subject) {
   return a.status === "partial" && !a.window.missing_epochs ? ["Some of its epochs were partial."] : [];
 }
 
+function missingEpochWords(a) {
+  const some = `${count(a.window.missing_epochs)} of the window's ${count(a.window.epochs)} epochs`;
+  const isBackfilled = !a.counted && a.window.missing_epochs === a.window.epochs || chosen().some((choice) => metric(a, choice)?.filled_epochs);
+  return isBackfilled ? `${some} had no live answer, and have only the writes that are dated to them.` : `${some} are left out: they have no answer, or this agent cannot get it.`;
+}
+
 // coverage says whom an answer lacks. The subject names its figures.
 function coverage(a, range, subject = "These figures") {
   const missing = a.window ? everMissing(a, range) : missingRegions(a);
@@ -61,7 +67,7 @@ function coverage(a, range, subject = "These figures") {
     const when = since(range, a, (b) => missing.every((name) => b.missing_regions?.some((r) => r.name === name)));
     sentences.push(`Nothing is counted from ${list(missing)}${when && ` ${when}`}.`);
   } else if (since(range, a, (b) => b.status === "partial")) sentences.push(`It has been partial ${since(range, a, (b) => b.status === "partial")}.`);
-  if (a.window?.missing_epochs) sentences.push(`${count(a.window.missing_epochs)} of the window's ${count(a.window.epochs)} epochs are left out: they have no answer, or this agent cannot get it.`);
+  if (a.window?.missing_epochs) sentences.push(missingEpochWords(a));
   if (a.unreached_seeds) sentences.push(`The fleet has never reached its seeds ${list(a.unreached_seeds)}.`);
   if (a.doubt) sentences.push(`The fleet may be larger: ${a.doubt}.`);
   if (a.status === "partial") return notice("partial", "Partial answer.", sentences.join(" "));
@@ -70,7 +76,24 @@ function coverage(a, range, subject = "These figures") {
 
 function debts({ window }) {
   if (window?.unsettled) return notice("partial", "Not healed.", `These figures are the agent's live answers alone: ${window.unsettled}.`);
+  if (window?.waiting_for) return notice("info", "Still waiting.", waitWords(window.waiting_for));
   return window?.owed > 0 && notice("info", "Still healing.", `${several(window.owed, "epochs")} of single nodes ${window.owed === 1 ? "has" : "have"} yet to come, so the figures may grow.`);
+}
+
+// waitWords names the nodes that keep a window from being final, and the command that ends the wait for the first.
+function waitWords({ count: awaited, nodes = [] }) {
+  const names = nodes.map(({ name, region }) => (name ? `${name} in ${region}` : `nodes of ${region}`));
+  const more = awaited > nodes.length ? `${names.length ? " and " : ""}${count(awaited - nodes.length)}${names.length ? " more" : " nodes"}` : "";
+  const word = (text) => (/^[\w./:@+-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
+  const command = nodes.length ? ` For one that is gone for good, run: peerstat forget --region ${[nodes[0].region, nodes[0].name?.startsWith("-") && "--", nodes[0].name].filter(Boolean).map(word).join(" ")}` : "";
+  return `The figures may grow until ${names.join(", ")}${more} can deliver.${command}`;
+}
+
+function corrections({ window: { written_off, amended } = {} }) {
+  return [
+    written_off > 0 && notice("partial", "Written off.", `The fleet gave up ${several(written_off, "nodes")}, and lacks whatever had not been delivered for this time.`),
+    amended > 0 && notice("info", "Amended.", `The figures include ${several(amended, "writes")} that came late.`),
+  ];
 }
 
 function losses(a) {
@@ -118,6 +141,7 @@ function withFigures(a, range) {
     coverage(a, range),
     (view.at || !a.window) && departures(a), // a window up to now has those of the present
     debts(a),
+    ...corrections(a),
     losses(a),
     ...scarcities(a, range),
     silent && notice("partial", "No readings.", `No counted node has had any ${since(range, a, (b) => b.feeding === 0) || "in this epoch"}. Check the feeders.`),

@@ -60,7 +60,7 @@ export class Breakdown {
     this.#retryIfShort(answer, JSON.stringify([subject, document.hidden, present?.status, present && missingRegions(present)]), newest);
     // It takes messages across the fleet, which a tab that nobody sees should not cause.
     const version = document.hidden || !answer ? undefined : `${versionOf(answer)} ${failed ? newest : ""} ${this.#retries}`;
-    asked.ask(subject, version, (signal) => get("v1/answer", [...params, ...moment(answer.epoch, answer.epoch_seconds)], signal));
+    asked.ask(subject, version, (signal) => get("v1/answer", [...params, ...moment(answer.epoch, answer.epoch_seconds, newest)], signal));
     byId("break-down").ariaPressed = String(Boolean(view.regions));
 
     const { reply, error } = asked;

@@ -1,9 +1,10 @@
 // The charts' past beyond an hour. It comes from the settled view, so it has the writes that missed their live answers.
 
-import { closeTime, hasFigures } from "./answer.js";
+import { closeTime, hasFigures, startTime } from "./answer.js";
 import { Asked, get } from "./api.js";
 
-const [MINUTE, HOUR, DAY] = [60, 3600, 86400];
+export const HOUR = 3600;
+const [MINUTE, DAY] = [60, 86400];
 const EARLY_EPOCHS = 2;
 export const LONGEST_RANGE = 35 * DAY;
 
@@ -55,7 +56,7 @@ export class Steps {
     const fetchWindow = async (signal) => {
       // The minute that has only just ended may lack its last epoch.
       const [start, end] = [Math.floor(now / step) * step, (Math.ceil(now / MINUTE) - 1) * MINUTE];
-      return end > start ? get("v1/answer", [...query, ["end", end], ["window", `${end - start}s`]], signal) : undefined;
+      return end > start ? { ...(await get("v1/answer", [...query, ["end", end], ["window", `${end - start}s`]], signal)), seconds: end - start } : undefined;
     };
     this.#open.ask(step > MINUTE && now ? JSON.stringify([query, step]) : null, version, fetchWindow);
     const { reply } = this.#open;
@@ -63,13 +64,47 @@ export class Steps {
   }
 }
 
-// withHoles fills in the steps that have no figures, so that no line bridges them.
+// FittedSteps is Steps, but turns to shorter ones where a fleet is so young that its whole history is a point or two.
+export class FittedSteps {
+  #levels;
+  #shown;
+
+  constructor(changed) {
+    this.#levels = [new Steps(changed), new Steps(changed), new Steps(changed)];
+    this.#shown = this.#levels[0];
+  }
+
+  get loading() {
+    return this.#shown.loading;
+  }
+
+  get error() {
+    return this.#shown.error;
+  }
+
+  over(range, query, now) {
+    let points;
+    for (const level of this.#levels) {
+      const found = level.over(range, query, now);
+      if (level === this.#levels[0] || found?.length) [points, this.#shown] = [found, level];
+      const step = stepFor(range);
+      const isYoung = now && step > MINUTE && !level.loading && !level.error && found.length > 0 && startTime(found[0]) >= now - 2 * step;
+      range = isYoung ? 2 * step : 0;
+    }
+    return points;
+  }
+}
+
+// withHoles fills in the steps that have no figures, so that no line bridges them. Each step gets its length in seconds.
 function withHoles(windows, step) {
   return windows.flatMap((a, i) => {
     const epochs = step / a.epoch_seconds;
     const absent = i + 1 < windows.length ? Math.round((windows[i + 1].window.first_epoch - 1 - a.epoch) / epochs) : 0;
-    const hole = (_, n) => ({ epoch: Math.round(a.epoch + (n + 1) * epochs), epoch_seconds: a.epoch_seconds, window: { epochs }, status: "not converged" });
+    const hole = (_, n) => ({
+      epoch: Math.round(a.epoch + (n + 1) * epochs), epoch_seconds: a.epoch_seconds, seconds: step, status: "not converged",
+      window: { first_epoch: Math.round(a.epoch + n * epochs) + 1, epochs },
+    });
     // A step that has only dated writes counts no node.
-    return [{ counted: 0, expected: 0, ...a }, ...Array.from({ length: absent }, hole)];
+    return [{ counted: 0, expected: 0, seconds: step, ...a }, ...Array.from({ length: absent }, hole)];
   });
 }

@@ -31,7 +31,7 @@ export class Tail {
     const failed = asked.reply?.some(({ reply }) => !hasFigures(reply));
     // It takes messages across the fleet, which a tab that nobody sees should not cause.
     const version = document.hidden || !answer ? undefined : `${versionOf(answer)} ${failed ? newest : ""}`;
-    asked.ask(subject, version, (signal) => fetchAll(ways, moment(answer.epoch, answer.epoch_seconds), signal));
+    asked.ask(subject, version, (signal) => fetchAll(ways, moment(answer.epoch, answer.epoch_seconds, newest), signal));
 
     byId("who").ariaExpanded = String(Boolean(view.tail));
     byId("who").hidden = !view.spread;

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/past"
+	"peerstat/internal/protocol/roster"
+)
+
+// MaxNamed is how many of the nodes that it waits for a window names. One read asks peers for up to maxAsked names.
+const MaxNamed, maxAsked = 8, 32
+
+// isAwaited reports whether windows are known to wait for what the node takes now. A majority that has counted it does so
+// for ForgetAfter, whatever it has heard since. Only a process on a lasting disk that has not stopped never ages out of that.
+func (n *Node) isAwaited() bool {
+	return n.standing.wasCounted && !n.cfg.Ephemeral || n.now.Wall < n.standing.awaitedUntil || n.contacts.Alone()
+}
+
+// noteAwaited is told of each majority's total that has this process. The fleet may have shrunk since it stopped waiting for
+// a node, and nodes like that may be most of the fleet that they remember. So one of those needs nearly all of it.
+func (n *Node) noteAwaited(t *total.Total) {
+	s, epoch := &n.standing, t.Epoch
+	if s.wasCounted = s.wasCounted || !s.wasReleased || total.NearlyAll(t.Counted+t.Idle, t.Expected); s.wasCounted {
+		s.awaitedUntil = n.epochs.Open(epoch) + n.members.SilentFor()
+	}
+	if former := n.standing.former; former != (ident.ID{}) && epoch <= n.calendar.first+roster.StopEpochs { // That id cannot come back, since this node has its disk.
+		n.members.ForgetStop(former, epoch)
+	}
+}
+
+// successorAwaitedUntil is awaitedUntil for the next process on this disk, which cannot tell whether this one's stop was heard.
+func (n *Node) successorAwaitedUntil() time.Duration {
+	if n.cfg.Ephemeral || n.exit.ForGood() {
+		return 0
+	}
+	return n.standing.awaitedUntil
+}
+
+// reportNotAwaited is told of each write that is not. A healthy start has a few, so it gives the node time to be counted.
+func (n *Node) reportNotAwaited() {
+	if n.apart() {
+		n.report(ProblemNotAwaited, "this node takes writes, but most of the fleet has not counted it for too long to be sure that windows wait for them. "+
+			"They are added when it is back in touch, even to final windows: mend the link to the other nodes")
+	}
+}
+
+// findAwaited completes what some windows say of whom they wait for. It calls done once.
+func (n *Node) findAwaited(windows []past.Figures, lapses *past.Lapses, done func()) {
+	first := func(f past.Figures) []summary.Debtor {
+		all := cmp.Or(f.Debts, new(summary.Debts)).Debtors
+		return all[:min(len(all), MaxNamed)]
+	}
+	n.past.AllowForTheAway(windows, lapses, func() {
+		var unnamed []ident.Prefix
+		for _, f := range slices.Backward(windows) {
+			for _, d := range first(f) {
+				if d.Name == "" && len(unnamed) < maxAsked && !slices.Contains(unnamed, d.Nodes) {
+					unnamed = append(unnamed, d.Nodes)
+				}
+			}
+		}
+		n.members.Identify(unnamed, func(found map[ident.Prefix][]roster.Identity) {
+			for i, f := range windows {
+				windows[i].WaitingFor = namesOf(first(f), found)
+			}
+			done()
+		})
+		if unnamed != nil {
+			n.recall.After(0, func() {}) // The roster may have had its turn in this step.
+		}
+	})
+}
+
+// namesOf leaves out the debtors of which nothing is known. So too a node with no name, which would pass for its whole region.
+func namesOf(debtors []summary.Debtor, found map[ident.Prefix][]roster.Identity) (names []roster.Identity) {
+	for _, d := range debtors {
+		for _, id := range append(found[d.Nodes], roster.Identity{Name: d.Name, Region: d.Region}) {
+			if id.Region != "" && (id.Name != "" || d.Nodes.Depth() == ident.RegionDepth) && !slices.Contains(names, id) {
+				names = append(names, id)
+			}
+		}
+	}
+	slices.SortFunc(names, func(a, b roster.Identity) int {
+		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Name, b.Name))
+	})
+	return names
+}

@@ -1,0 +1,55 @@
+# The formats of logs
+
+## The problem
+
+A line was split at every blank, and each record of a file was a line. Real writers break both assumptions, and nothing was flagged.
+
+| Writer | What came out |
+| --- | --- |
+| nginx, with a space in a user's name or a path | 11,000 bytes of 25,157, and a status of `HTTP/1.1` |
+| containerd, which cuts a line at 16 KiB | One request counted twice |
+| rsyslog's `message repeated 9 times` | 2 lines of 10 |
+| HAProxy's -1 in a JSON format | A median of -1 for 50 |
+
+nginx 1.22, HAProxy 2.6 and rsyslog 8.2302 were then run with odd requests, and their lines are the tests' fixtures. They showed three more things.
+HAProxy cuts a line at 1,024 bytes, so its request has no closing quote. nginx leaves brackets in a user's name unescaped. rsyslog keeps only 800 bytes of a repeated message, and still closes its bracket, so such a repeat is flagged.
+The runtimes' records are written from their formats: no runtime was run.
+
+## Libraries
+
+A whole line took 540 ns before, from text to a request's body.
+
+| Library | For one line | Verdict |
+| --- | --- | --- |
+| `satyrius/gonx`, for nginx | 2,570 to 2,780 ns | Too slow, and it needs the format stated |
+| `leodido/go-syslog` | 990 to 1,070 ns | It also refuses a line with no `<PRI>`, which is how files have them. |
+| `jsontext`, for Docker's strings and for JSON | | Used |
+
+## Choices
+
+| Question | Chosen | The other way, not built |
+| --- | --- | --- |
+| Is the format stated? | No. A date of the form `[10/Jan/2027:` marks both access formats, and a user's name has no colon, so it cannot forge one. | A `--format` flag leaves every existing command wrong, and a container's log mixes formats. |
+| Do words keep their numbers? | A date stays two words and a request three, as in awk. So `7` and `9` mean what they did, and no longer move. | One word for each would have moved the manual's own example. |
+| Where does a position lie, in a line of parts? | Anywhere. A line counts with its last part, and a restart finds the first ones in the 256 KiB before its position. The position has their length, so a part that has gone is a fault. | A position before the first part must hold back the other stream's lines, for ever if the last part never comes. It also cannot span a rotation. |
+| When is -1 no number? | In a field that is a duration by its unit or name, until that shows another negative number. | Always would drop a temperature of -1. Never needs a flag that nobody knows to give. |
+
+One line stays ambiguous: `CLIENT - ann shop [DATE]` has a user with a space, or a further column. It is read as a user. Names are right either way, and a number after it is off by one in such a custom format.
+
+## Speed
+
+`BenchmarkLines`, in ns a line: the least and the median of 25 alternating runs on a busy virtual machine.
+
+| Format | Before | After |
+| --- | --- | --- |
+| Combined, by number | 541, 944 | 527, 981 |
+| Combined, by name | | 581, 962 |
+| HAProxy | 578, 1,124 | 596, 998 |
+| logfmt | 967, 1,552 | 653, 1,031 |
+| JSON | 1,041, 1,992 | 872, 1,454 |
+| logfmt in the CRI's format | 1,001, 1,718 | 732, 1,271 |
+
+The first version was a quarter to a half slower. Keys and values of JSON are now parts of the line and not copies, lines share a block of memory, and whole numbers are written without the float's formatter. These were measured only together.
+The garbage collector's write barriers are the largest cost left, at 15%.
+
+The whole command, on two million combined lines and five alternating runs, did 701,000 to 887,000 lines a CPU second before, and 716,000 to 940,000 after. That leaves out the agent's share.

@@ -1,0 +1,132 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/internal/protocol/node"
+	"peerstat/internal/testtool"
+	"peerstat/lab/scenario"
+)
+
+// sitesOfTwo has five sites, so each has a keeper of the regions' sums. Every node sells 1 in the minute under test.
+func sitesOfTwo(t *testing.T) shops {
+	s := openShops(t, nil, 2, 2, 2, 2, 2)
+	s.until(s.midway(s.first))
+	s.sell(1, false, s.all...)
+	return s
+}
+
+// loseSites empties the disks of site 0 and another. If that has the third keeper of site 0's rows, no copy of those is left.
+func (s shops) loseSites(other int) {
+	lost := []int{0, 1, 2 * other, 2*other + 1}
+	for _, m := range lost {
+		s.Kill(m)
+	}
+	s.startAll(lost, scenario.EmptyDisk)
+	s.until(s.Now() + 30*time.Second)
+}
+
+var otherSites = map[string]int{"site 1": 1, "site 2": 2, "site 3": 3, "site 4": 4}
+
+func TestDatedWritesReachAMinuteWhoseRowsAreLost(t *testing.T) {
+	each(t, otherSites, func(t *testing.T, other int) {
+		s := sitesOfTwo(t)
+		s.sell(10, true, 1)
+		s.afterMinute(7 * time.Minute)
+		s.loseSites(other)
+		for _, want := range []float64{220, 420} {
+			s.sell(100, true, 0, 1)
+			s.until(s.Now() + 2*time.Minute)
+			ask := s.minute()
+			s.wantFinal(9, ask, want)
+			ask.ByRegion = true
+			s.wantFinal(0, ask, want)
+		}
+	})
+}
+
+// A region's new sums have only two keepers yet, so in some slices only the fleet's survives.
+func TestDatedWritesReachANewMinuteWhoseRegionalSumsAreLost(t *testing.T) {
+	testtool.Long(t)
+	each(t, otherSites, func(t *testing.T, other int) {
+		s := sitesOfTwo(t)
+		s.sell(10, true, 1)
+		s.afterMinute(45 * time.Second)
+		s.loseSites(other)
+		for _, want := range []float64{220, 420} {
+			s.sell(100, true, 0, 1)
+			s.until(s.Now() + 2*time.Minute)
+			s.wantFinal(9, s.minute(), want)
+		}
+	})
+}
+
+func TestDatedWritesReachAnHourWhoseRowsAreLost(t *testing.T) {
+	testtool.Long(t)
+	each(t, otherSites, func(t *testing.T, other int) {
+		s := sitesOfTwo(t)
+		s.sell(10, true, 1)
+		s.afterMinute(2 * time.Minute)
+		for _, m := range s.all {
+			s.Kill(m)
+			s.StepClock(m, 9*time.Hour)
+		}
+		s.startAll(s.all, scenario.SameDisk)
+		s.until(s.Now() + 15*time.Minute)
+		s.loseSites(other)
+		ask := node.Ask{End: s.minute().End.Truncate(time.Hour) + time.Hour, Window: time.Hour, Once: true}
+		for _, want := range []float64{220, 420} {
+			s.sell(100, true, 0, 1)
+			s.until(s.Now() + 2*time.Minute)
+			if r := s.salesOn(9, ask); r.least != want {
+				t.Errorf("the hour has %v; want %v", r, want)
+			}
+		}
+	})
+}
+
+// The minute lies before the fleet's first, so its rows are all of late writes, and as light as those that follow.
+func TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost(t *testing.T) {
+	each(t, otherSites, func(t *testing.T, other int) {
+		s := sitesOfTwo(t)
+		s.first -= 360
+		s.sell(10, true, 0)
+		s.until(s.Now() + 7*time.Minute)
+		s.loseSites(other)
+		s.sell(100, true, 0)
+		s.until(s.Now() + 2*time.Minute)
+		if r := s.salesOn(9, s.minute()); r.least != 110 {
+			t.Errorf("the minute has %v", r)
+		}
+	})
+}
+
+func TestABackfillSendsUnderTwoKilobytesAWrite(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	const epochs, writes = 12, 12 * 60 * 3
+	s := openShops(t, nil, 2, 2, 2)
+	s.until(s.midway(s.first))
+	hour := s.first - 24*360 - (s.Base()+s.first)%360
+	for range epochs {
+		for s.first = hour; s.first < hour+360; s.first += 6 {
+			s.sell(1, true, 0, 1, 2)
+		}
+		s.until(s.Now() + s.Length)
+	}
+	s.until(s.Now() + time.Minute)
+	var bytes int64
+	for _, epoch := range s.Record().Traffic {
+		for _, sent := range epoch.Settling {
+			bytes += sent
+		}
+	}
+	if r := s.salesOn(5, node.Ask{End: s.Open(s.Base()+hour) + time.Hour, Window: time.Hour, Once: true}); r.least != writes {
+		t.Errorf("the hour has %v, of %d", r, writes)
+	}
+	t.Logf("a write takes %d bytes", bytes/writes)
+	if bytes/writes > 2000 {
+		t.Error("that is too many")
+	}
+}
