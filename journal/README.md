@@ -161,12 +161,3 @@ Any other entry that speaks of carriers' seats, manifests or enlisting is of tha
 | [totals-that-only-grow](totals-that-only-grow.md) | How did the engine of c5aead8 add a latecomer to a total, exactly once? |
 | [the-busiest-node](the-busiest-node.md) | Why did one node send 600 KB, and where did the long tails come from? |
 | [congestion](congestion.md), [overload-and-narrow-links](overload-and-narrow-links.md) | Why did a busy host or a narrow link make the protocol collapse? |
-
-## Not in the product yet
-
-| File | Question |
-|---|---|
-| [work-set-aside](work-set-aside.md) | Where is the rule for windows, and what must be mended before it returns? |
-| [where-the-time-goes](where-the-time-goes.md) | What do 20,000 and 200,000 real agents wait for? |
-| [format-5](format-5.md) | What will the next datagram format hold? |
-| [a-cheaper-epoch](a-cheaper-epoch.md) | How can an agent spend less CPU on an epoch? |
