@@ -125,6 +125,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [places-that-nobody-was-owed](places-that-nobody-was-owed.md), [a-fall-that-was-not-saved](a-fall-that-was-not-saved.md) | `expected` stayed too high. It is open in part. |
 | [places-that-were-expected-twice](places-that-were-expected-twice.md) | Behind an overloaded root, 30,000 nodes expected 30,033. |
 | [a-crash-that-passed-for-a-stop](a-crash-that-passed-for-a-stop.md) | A crash or a cut just after a restart passed for a stop. It is open in part. |
+| [a-window-over-other-nodes](a-window-over-other-nodes.md) | A window did not say that its labelled metrics covered other nodes, and the audit took its sums for wrong. |
 | [a-final-window-from-its-roll-up](a-final-window-from-its-roll-up.md) | A final window's quantiles changed. |
 | [pages-that-ended-too-soon](pages-that-ended-too-soon.md) | Pages ended, or never fired, while the trouble lasted. |
 | [one-job-filled-all-totals](one-job-filled-all-totals.md), [omitted-epochs-on-an-empty-disk](omitted-epochs-on-an-empty-disk.md) | Prometheus's totals were short, with no sign. |

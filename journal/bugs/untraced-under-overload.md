@@ -4,8 +4,6 @@ None of these has a test yet.
 
 **Real agents that were [checked from outside](../black-box-audit.md#a-second-check-write-by-write),** on starved cores at c47f4c9c, left a minute owed until their run ended. It lacked no write. A successor that had started on a copy of a cut-off node's files was killed at a close.
 
-**A labelled answer had the right count and other sums,** once, in `TestShortAudit/short-overload` at 3e6ebd0d on a saturated machine. It counted 208, with `pool_ms` 5,512.9 for 5,472.7 and `calls15` 673,534 for 674,836. This may be a wrong figure: a stripe may have counted another set of nodes of the same size. Trace it before the rest.
-
 **Simulated fleets** showed these, and each answer said that it was short.
 
 - On the starved day with series, at 0d6794ca, one node missed epoch 5 of seed 91503. That made 34 whole epochs of 40, against 35 for 25870f5.

@@ -82,6 +82,31 @@ func TestAMinuteOwesTheNodesThatItsStripesLack(t *testing.T) {
 	}
 }
 
+// A node dies between an epoch's headline and its stripes, and the next epoch lacks it in both. So both have the same lowest count.
+func TestAWindowSaysThatAnEpochsStripesCountedOtherNodes(t *testing.T) {
+	t.Parallel()
+	const victim, reader = 5, 0
+	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 12}, smallStripes)
+	crash := f.minuteFrom(4) + 6
+	f.strain(victim, crash)
+	f.after(crash, 250*time.Millisecond)
+	f.Kill(victim)
+	f.after(crash+2, 16*second)
+	for _, c := range []struct {
+		last   int64
+		epochs time.Duration
+		differ bool
+	}{{crash - 1, 2, false}, {crash + 1, 2, true}, {crash + 2, 2, false}, {crash + 2, 10, true}} {
+		r, err := f.read(reader, c.last, node.Ask{Metrics: []string{"hits2"}, Window: c.epochs * 10 * second})
+		if err != nil || r.Window == nil {
+			t.Fatal(err, r.Reason)
+		}
+		if _, stripe := r.Figures.Metric(summary.Counter, "hits2"); stripe.Counted != r.Window.Counted || r.Window.StripesDiffer != c.differ {
+			t.Errorf("%d epochs up to %d after the crash have a stripe of %d nodes, in %+v", c.epochs, c.last-crash, stripe.Counted, r.Window)
+		}
+	}
+}
+
 // strain has a machine run late at the two closes before an epoch's. That epoch's stripes then close 0.3 s after its headline.
 func (f *fleet) strain(machine int, before int64) {
 	for epoch := before - 2; epoch < before; epoch++ {

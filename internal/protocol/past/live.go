@@ -73,6 +73,8 @@ func windowOf(in recall.Span, answers []Answer) Window {
 		w.MostExpected = max(w.MostExpected, a.Expects)
 		short := func(c recall.Cover) bool { return c.Counted > 0 && !total.NearlyAll(c.Counted, a.Expects) }
 		w.Partial = w.Partial || a.Partial || slices.ContainsFunc(a.Covers, short)
+		differs := func(c recall.Cover) bool { return c.Counted > 0 && c.Fingerprint != a.Fingerprint }
+		w.StripesDiffer = w.StripesDiffer || slices.ContainsFunc(a.Covers, differs)
 		if i == 0 || a.Counted < w.Counted {
 			w.Counted, w.Expected = a.Counted, a.Expects
 		}

@@ -311,6 +311,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
 		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open, WrittenOff: fleet.WrittenOff, Amended: amended,
 	}
+	f.StripesDiffer = slices.ContainsFunc(pieces, func(c piece) bool { return c.live.StripesDiffer })
 	f.await(debts, known.old)
 	f.takeRows(known.answers, fleet.Counted) // An answer that counts fewer nodes than the window has been healed since.
 	// An answer that has not healed may know of nodes that the keepers do not, or doubt that it has them all.

@@ -45,6 +45,8 @@ type Window struct {
 	Partial bool
 	// Counted and Expected are those of the epoch that counted the fewest nodes.
 	Counted, Expected int
+	// StripesDiffer is set if a stripe that was read counts other nodes than its epoch's live answer. Their lowest counts may still be equal.
+	StripesDiffer bool
 	// MostExpected is the most nodes that any epoch expected.
 	MostExpected int
 	// Owed is how many node-epochs of its whole minutes are expected, and have not come.

@@ -128,7 +128,7 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 	if reason := shortfall(out, figures, of, q); reason != "" {
 		return refused(r.Answer, reason), 0, nil
 	}
-	out.LabelledCounted = labelledCounted(figures, r.Window != nil)
+	out.LabelledCounted = labelledCounted(figures, r.Window)
 	if !total.NearlyAll(fewestCounted(figures), out.Expected) {
 		out.Status = api.Partial
 	}
@@ -163,12 +163,15 @@ func fewestCounted(figures series.Figures) int {
 }
 
 // labelledCounted returns the fewest nodes of any stripe that covers others than the headline, or 0 if none does.
-func labelledCounted(figures series.Figures, window bool) (fewest int) {
-	whom := figures.Summaries[0]
+func labelledCounted(figures series.Figures, window *node.Window) (fewest int) {
+	whom, differ := figures.Summaries[0], window != nil && window.StripesDiffer
 	for _, s := range figures.Summaries[1:] {
-		if s.Counted != whom.Counted || !window && s.Fingerprint != whom.Fingerprint {
+		if differ || s.Counted != whom.Counted || window == nil && s.Fingerprint != whom.Fingerprint {
 			fewest = min(cmp.Or(fewest, s.Counted), s.Counted)
 		}
+	}
+	if differ { // A window that was joined from parts may have all its metrics in one summary.
+		return cmp.Or(fewest, whom.Counted)
 	}
 	return fewest
 }

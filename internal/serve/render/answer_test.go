@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -61,6 +62,19 @@ func TestAnAnswerSaysThatAStripeLeftNodesOutEvenIfItHasNoMetric(t *testing.T) {
 		r.Figures.Summaries = append(r.Figures.Summaries, fleetOf(t, 1, stripes[0]), fleetOf(t, 1, stripes[1]))
 		if a, _, err := build(t.Context(), r, query.Query{}); err != nil || a.Counted != 12 || a.LabelledCounted != want {
 			t.Errorf("stripes of %v nodes give %+v and %v", stripes, a, err)
+		}
+	}
+}
+
+func TestAWindowSaysThatAStripeCountedOtherNodesThoughNoFewer(t *testing.T) {
+	for stripes := range 2 {
+		for differ, want := range map[bool]int{false: 0, true: 12} {
+			r := readingOf(fleetOf(t, 1, 12))
+			r.Figures.Summaries = slices.Repeat(r.Figures.Summaries, 1+stripes)
+			r.Window = &node.Window{Epochs: 1, Counted: 12, Expected: 12, StripesDiffer: differ}
+			if a, _, err := build(t.Context(), r, query.Query{}); err != nil || a.LabelledCounted != want {
+				t.Errorf("%d stripes that differ (%v) give %+v and %v", stripes, differ, a, err)
+			}
 		}
 	}
 }

@@ -40,7 +40,8 @@ func (p *process) attend(ctx context.Context) {
 
 	refills := p.Plan.EpochAt(p.id) > p.origin+int64(p.Plan.Warmup) && p.number%(1+p.Plan.Size()/200) == 0
 	byNumber := func(kind record.Kind, epoch int64, query string) (code int) {
-		return p.ask(ctx, record.Event{Kind: kind, Epoch: epoch}, p.headline+query)
+		code, _ = p.ask(ctx, record.Event{Kind: kind, Epoch: epoch}, p.headline+query)
+		return code
 	}
 	p.eachEpoch(ctx, 0.15, 0.3, func(int64) { p.ask(ctx, record.Event{Kind: record.Newest}, p.headline) })
 	// The judge demands every epoch's final answer, so a slow reply must not make the next epoch's read be skipped.
@@ -127,9 +128,8 @@ func (p *process) write(ctx context.Context, epoch int64) {
 	}
 }
 
-// ask records an answer, and returns its HTTP code, or 0 if there was no reply.
-func (p *process) ask(ctx context.Context, e record.Event, query string) (code int) {
-	var answer json.RawMessage
+// ask records an answer, and returns it with its HTTP code, which is 0 if there was no reply.
+func (p *process) ask(ctx context.Context, e record.Event, query string) (code int, answer json.RawMessage) {
 	path := "/v1/answer?" + query
 	e.Sent = p.now()
 	if e.Epoch != 0 {
@@ -139,7 +139,7 @@ func (p *process) ask(ctx context.Context, e record.Event, query string) (code i
 		e.Code = reply.StatusCode
 		p.log.AddAnswer(p.stamp(e), query, answer)
 	}
-	return e.Code
+	return e.Code, answer
 }
 
 func (p *process) history(ctx context.Context) {

@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/url"
 
@@ -101,9 +102,26 @@ func (p *process) read(ctx context.Context) {
 		}
 		for i := range count {
 			query := queries[(3*int(epoch)+p.number+i)%len(queries)]
-			p.pending.Go(func() { p.ask(ctx, record.Event{Kind: record.Queried, Epoch: epoch}, query) })
+			p.pending.Go(func() { p.query(ctx, epoch, query) })
 		}
 	})
+}
+
+// query asks about an epoch. If the reply is a window whose labelled metrics cover other nodes than it counts, it then asks for each of
+// the window's epochs. Only this process can say whom its stripes counted: after an overload, its peers may have ended on other totals.
+func (p *process) query(ctx context.Context, epoch int64, query string) {
+	var reply struct {
+		LabelledCounted int `json:"labelled_counted"`
+		Window          *struct{ Epochs int64 }
+	}
+	_, answer := p.ask(ctx, record.Event{Kind: record.Queried, Epoch: epoch}, query)
+	if json.Unmarshal(answer, &reply) != nil || reply.Window == nil || reply.LabelledCounted == 0 {
+		return
+	}
+	asked, _ := url.ParseQuery(query) // the audit wrote it
+	for age := range reply.Window.Epochs {
+		p.ask(ctx, record.Event{Kind: record.Itemized, Epoch: epoch - age}, groupFigures+"&metric="+asked.Get("metric"))
+	}
 }
 
 // turn takes each small value on about three nodes in an epoch.

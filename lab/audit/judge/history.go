@@ -235,7 +235,7 @@ func (j *judge) add(e *record.Event, answers map[string]*answer) error {
 		p.settled, p.reads = append(p.settled, e), append(p.reads, e)
 	case record.Failed:
 		p.failures = append(p.failures, e)
-	case record.Watched, record.Newest, record.Numbered, record.Breakdown, record.History, record.Followed, record.Queried:
+	case record.Watched, record.Newest, record.Numbered, record.Breakdown, record.History, record.Followed, record.Queried, record.Itemized:
 		p.reads = append(p.reads, e)
 		a := answers[e.Hash]
 		if j.ranOutOfTime(p, e, a) {

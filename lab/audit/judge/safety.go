@@ -139,7 +139,7 @@ func (j *judge) checkProcess(p *process) {
 	}
 	for _, read := range p.reads { // a ceiling on reads at once is no excuse for a lone one
 		fillsCeiling := func(e *record.Event) bool {
-			large := e.Kind == record.Breakdown || e.Kind == record.Queried || e.Kind == record.Listed || e.Kind == record.Missing || e.Kind == record.Settled
+			large := e.Kind == record.Breakdown || e.Kind == record.Queried || e.Kind == record.Itemized || e.Kind == record.Listed || e.Kind == record.Missing || e.Kind == record.Settled
 			served := e.Code == http.StatusOK || e.Code == http.StatusServiceUnavailable || slices.Contains(p.outOfTime, e)
 			return large && served && e.Sent < read.At && read.At < e.At+slack
 		}

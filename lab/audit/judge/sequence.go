@@ -13,7 +13,7 @@ func (s *sighting) same(other *sighting) bool {
 
 // ofHeadline reports whether the answer is to the query that every node puts.
 func (s *sighting) ofHeadline() bool {
-	return s.Kind != record.Breakdown && s.Kind != record.Followed && s.Kind != record.Queried
+	return s.Kind != record.Breakdown && s.Kind != record.Followed && s.Kind != record.Queried && s.Kind != record.Itemized
 }
 
 // stream is what the process's stream said of an epoch, in order.

@@ -39,20 +39,17 @@ func (j *judge) checkWindow(a *answer) scope {
 	}
 	a.test(Available, a.query.byRegion || len(finals) == epochs-b.Window.Missing || !j.owedFigures(asker, b.Epoch),
 		"misses %d of %d epochs, though %d had an answer", b.Window.Missing, epochs, len(finals))
-	finals = addingUpTo(a.checksum(), epochs-b.Window.Missing, finals)
+	finals = addingUpTo(a, epochs-b.Window.Missing, finals)
 	if !a.test(Windows, finals != nil, "is not the sum of %d of the node's final answers", epochs-b.Window.Missing) {
 		return unknown
 	}
-	lowest := j.size
-	for _, final := range finals {
-		lowest = min(lowest, final.body.Counted)
-	}
-	a.test(Windows, b.Counted == lowest, "has %d counted; its lowest epoch has %d", b.Counted, lowest)
+	a.test(Windows, b.Counted == lowestCounted(finals), "has %d counted; its lowest epoch has %d", b.Counted, lowestCounted(finals))
 	j.checkWindowStatus(a, finals)
 	checkLowest(a, finals)
+	checkItemized(a, finals)
 	return func(name string) (covers []*cover) {
 		for _, final := range finals {
-			covers = append(covers, j.endedCover(asker, final, name))
+			covers = append(covers, j.endedCover(a, final, name))
 			if covers[len(covers)-1] == nil {
 				return nil
 			}
@@ -84,7 +81,7 @@ func (j *judge) withRefills(a *answer, finals []*answer, lacking []int64) []*ans
 			}
 			tried[s.answer] = true
 			more := append(slices.Clip(finals), s.answer)
-			if len(more) == count && addingUpTo(a.checksum(), count, more) != nil {
+			if len(more) == count && addingUpTo(a, count, more) != nil {
 				return more
 			}
 			if all := j.withRefills(a, more, lacking[i+1:]); all != nil {
@@ -117,7 +114,7 @@ func (j *judge) checkWindowStatus(a *answer, finals []*answer) {
 		a.test(Windows, converged, "is partial, though every epoch is converged")
 	}
 	for _, final := range finals {
-		every := j.followed(a.asker, final)
+		every := j.withSeries(a, final)
 		if every == nil {
 			continue
 		}
@@ -147,9 +144,14 @@ func checkLowest(a *answer, finals []*answer) {
 	}
 }
 
-// addingUpTo chooses so many answers whose sums add up to a total, or returns nil.
-func addingUpTo(total *big.Int, count int, answers []*answer) (chosen []*answer) {
-	sums := make([]*big.Int, len(answers))
+func lowestCounted(answers []*answer) int {
+	return slices.MinFunc(answers, func(a, b *answer) int { return a.body.Counted - b.body.Counted }).body.Counted
+}
+
+// addingUpTo chooses so many answers whose checksums add up to a window's, or returns nil.
+// Epochs in which no node wrote have the same checksum, so the window's count chooses between those.
+func addingUpTo(window *answer, count int, answers []*answer) (best []*answer) {
+	total, sums := window.checksum(), make([]*big.Int, len(answers))
 	for i, a := range answers {
 		sums[i] = a.checksum()
 	}
@@ -158,18 +160,18 @@ func addingUpTo(total *big.Int, count int, answers []*answer) (chosen []*answer)
 			continue
 		}
 		added := new(big.Int)
-		chosen = nil
+		var chosen []*answer
 		for i, a := range answers {
 			if choice>>i&1 == 1 {
 				chosen = append(chosen, a)
 				added.Add(added, sums[i])
 			}
 		}
-		if added.Cmp(total) == 0 {
-			return chosen
+		if added.Cmp(total) == 0 && (best == nil || lowestCounted(best) != window.body.Counted) {
+			best = chosen
 		}
 	}
-	return nil
+	return best
 }
 
 // endedOn is the process's final answer, or nil if it had none. For an epoch before its time,
@@ -191,13 +193,13 @@ func (j *judge) endedOn(p *process, epoch int64) (final *answer, known bool) {
 	return nil, epoch <= j.origin || asked && p.started < j.Opens(epoch)
 }
 
-// endedCover is whom a metric covered in a final answer. Only a stream of all series tells whether a stripe's set differed,
-// and not even that for a metric that the stripe lacks.
-func (j *judge) endedCover(p *process, final *answer, name string) *cover {
-	if name == "" || final.query.selects(name) {
+// endedCover is whom a metric of a window covered in one of its final answers. A window that states no labelled_counted says that
+// this is whom the answer counts. Otherwise only the epoch's own series tell, and not even those for a metric that its stripe lacks.
+func (j *judge) endedCover(window, final *answer, name string) *cover {
+	if name == "" || final.query.selects(name) || window.body.LabelledCounted == nil {
 		return final.cover
 	}
-	every := j.followed(p, final)
+	every := j.withSeries(window, final)
 	if every == nil {
 		return nil
 	}
@@ -207,15 +209,52 @@ func (j *judge) endedCover(p *process, final *answer, name string) *cover {
 	return j.coverOf(every, name)
 }
 
+// withSeries is one of a window's final answers with the window's labelled metrics, as its asker ended on them, or nil.
+func (j *judge) withSeries(window, final *answer) *answer {
+	return cmp.Or(itemized(window, final), j.followed(window.asker, final))
+}
+
+// itemized is what a window's asker gave for the same metrics in one of its epochs, or nil.
+func itemized(window, final *answer) *answer {
+	for _, s := range window.asker.answers[final.body.Epoch] {
+		if s.Kind == record.Itemized && s.body.Fingerprint == final.body.Fingerprint && slices.Equal(s.query.metrics, window.query.metrics) {
+			return s.answer
+		}
+	}
+	return nil
+}
+
+// checkItemized tests that a window is the sum of the epochs that its asker gave one by one. That needs no roll of their stripes.
+func checkItemized(window *answer, finals []*answer) {
+	var epochs []*answer
+	for _, final := range finals {
+		epochs = append(epochs, itemized(window, final))
+	}
+	if slices.Contains(epochs, nil) {
+		return
+	}
+	for kind, named := range window.body.kinds() {
+		for name, got := range named {
+			c, added := comparison{kind: kind}, new(big.Int)
+			for _, epoch := range epochs {
+				added.Add(added, c.weight(cmp.Or(epoch.body.kinds()[kind][name], &metric{})))
+			}
+			window.test(Windows, c.weight(got).Cmp(added) == 0, "%s has %v, and its epochs add up to %v", name, c.weight(got), added)
+		}
+	}
+}
+
 // followed is a final answer with every series, as the process ended on it, or else as all other readers did. It is nil if they differ.
+// Only connected nodes are promised the same series, so a reader speaks for a process only if both were.
 // A reader that stopped before the deadline shows nothing, since the stripes may have been added up again since.
 func (j *judge) followed(p *process, final *answer) (agreed *answer) {
+	standings := j.standingsIn(final.body.Epoch)
 	for _, reader := range append([]*process{p}, j.readers...) {
 		switch s := lastFollowed(reader, final.body.Epoch); {
 		case s == nil || s.body.Fingerprint != final.body.Fingerprint:
 		case reader == p:
 			return s.answer
-		case reader.signalled < j.Deadline(final.body.Epoch):
+		case reader.signalled < j.Deadline(final.body.Epoch) || standings[p] != connected || standings[reader] != connected:
 		case agreed != nil && agreed != s.answer:
 			return nil
 		default:

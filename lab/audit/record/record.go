@@ -46,6 +46,7 @@ const (
 	Listed    Kind = "listed"    // follows a history's answers: Sent, Code
 	Followed  Kind = "followed"  // an answer on a reader's stream of every series
 	Queried   Kind = "queried"   // an answer to a reader's query, asked for by Epoch
+	Itemized  Kind = "itemized"  // one Epoch of a window whose labelled metrics cover other nodes, as the same process gives it
 	Settled   Kind = "settled"   // the reply to a read of the settled view as Text: its path as Query, Sent, Code
 	Failed    Kind = "failed"    // a request or stream that ended badly: Sent, Text
 	Sample    Kind = "sample"    // Epoch, Usage
