@@ -55,6 +55,7 @@ func (r *Report) String() string {
 		line("series first: %s; %d figures of series checked", r.SeriesFirst, r.Series)
 	}
 	line("first: %s", r.First)
+	line("first for nine nodes in ten, by epoch: %s", r.firstByEpoch())
 	line("lag: %s", r.Lag)
 	line("worst epoch, at p99: wait %s, first %s, lag %s", r.worst(waitOf), r.worst(firstOf), r.worst(lagOf))
 	w := r.Wait
@@ -63,6 +64,16 @@ func (r *Report) String() string {
 	line("bytes: mean %s KB, busiest %s KB, across regions %s KB",
 		kilobytes(r.Bytes.Mean), kilobytes(float64(r.Bytes.Busiest)), kilobytes(r.Bytes.CrossRegion))
 	return b.String()
+}
+
+// firstByEpoch leaves out each epoch's slowest tenth. In a small fleet one cell without parents is over 1% of the nodes.
+func (r *Report) firstByEpoch() string {
+	epochs := r.slowest(func(e *EpochReport) time.Duration { return e.First.P90 })
+	if len(epochs) == 0 {
+		return "none"
+	}
+	slow := slices.DeleteFunc(slices.Clone(epochs), func(e *EpochReport) bool { return e.First.P90 <= time.Second })
+	return fmt.Sprintf("median %s, worst %s, over 1 s in %d of %d", Seconds(epochs[len(epochs)/2].First.P90), Seconds(epochs[0].First.P90), len(slow), len(epochs))
 }
 
 func waitOf(e *EpochReport) time.Duration  { return e.Wait.P99 }

@@ -60,8 +60,8 @@ type EpochReport struct {
 
 // Times sums up some time over (node, epoch) pairs. Infinite of them are clock.Never.
 type Times struct {
-	Pairs, Infinite  int
-	Median, P99, Max time.Duration
+	Pairs, Infinite       int
+	Median, P90, P99, Max time.Duration
 }
 
 // TimesOf sorts the times and sums them up.
@@ -69,7 +69,7 @@ func TimesOf(times []time.Duration) Times {
 	if len(times) == 0 {
 		return Times{}
 	}
-	t := Times{Pairs: len(times), Median: percentile(times, 50), P99: percentile(times, 99), Max: percentile(times, 100)}
+	t := Times{Pairs: len(times), Median: percentile(times, 50), P90: percentile(times, 90), P99: percentile(times, 99), Max: percentile(times, 100)}
 	finite, _ := slices.BinarySearch(times, clock.Never)
 	t.Infinite = len(times) - finite
 	return t

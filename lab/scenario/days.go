@@ -24,6 +24,8 @@ const (
 	// for 0.3 to 3 s; 0.1% sit behind links that are 600 ms slower each way; cuts begin and heal
 	// at any moment; clocks are up to 50 ms off; and each link carries 100 Mbit/s each way.
 	Real Day = "real"
+	// Large is Real, to which aim.New adds the failures of parents that a far larger fleet has.
+	Large Day = "large"
 	// Labelled is Real, with the series that AddSeries makes of UsualSeries.
 	Labelled Day = "labelled"
 	// Stall has 10% loss and Real's links. At every second close a third of the nodes
@@ -47,6 +49,8 @@ const (
 func (d Day) Usual() Options {
 	o := Options{Day: d, Nodes: 1000, Layout: Uneven, Warmup: 3, Epochs: 5}
 	switch d {
+	case Large:
+		o.Nodes, o.Epochs = 2000, 12
 	case Starved:
 		o.Nodes, o.Epochs = 8*UsualPerCore, 8
 	case Cold, Unequal:
@@ -58,7 +62,7 @@ func (d Day) Usual() Options {
 }
 
 // Days names the days, for people.
-const Days = "ordinary, loss, bad, real, labelled, stall, deploy, starved, cold, unequal or queue"
+const Days = "ordinary, loss, bad, real, large, labelled, stall, deploy, starved, cold, unequal or queue"
 
 // UsualBandwidth is that of the days that limit it.
 const UsualBandwidth = 100e6
@@ -117,7 +121,7 @@ func New(o Options) (*Scenario, error) {
 		s.Loss = 0.1
 	case Queue:
 		s.Loss, s.Capacity = 0.1, queueShare*o.Nodes
-	case Real, Labelled, Stall, Deploy:
+	case Real, Large, Labelled, Stall, Deploy:
 		s.Loss, s.Bandwidth = 0.1, UsualBandwidth
 	default:
 		return nil, fmt.Errorf("unknown day %q: use %s", day, Days)
@@ -182,7 +186,7 @@ func New(o Options) (*Scenario, error) {
 			from := closes + between(rng, -300*time.Millisecond, 300*time.Millisecond)
 			return Span{from, from + 2*s.Epoch}
 		})
-	case Real, Labelled:
+	case Real, Large, Labelled:
 		s.addCrashes(rng)
 		s.addCuts(rng, func(closes time.Duration) Span {
 			from := closes + between(rng, -s.Epoch/2, s.Epoch/2)
