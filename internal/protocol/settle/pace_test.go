@@ -125,6 +125,25 @@ func TestABacklogOnLowShelvesDoesNotShutOutAHighOne(t *testing.T) {
 	}
 }
 
+func TestABacklogWaitsForAReplyFromItsKeeper(t *testing.T) {
+	f := newFleet(t, 1, 2)
+	n, keeper := f.nodes[0], f.nodes[1]
+	f.epochs(3)
+	keeper.crash()
+	for cluster := range uint64(200) {
+		key := Key{Source: Source{ID: ident.ID{Region: n.ID.Region, Node: cluster << 54}, Boot: 1}, Period: MinuteOf(testEpochs, testEpochs.At(testStart-time.Minute))}
+		n.service.Put(Row{Key: key, Weight: 1, Body: []byte{}})
+	}
+	most := 0
+	for range 100 {
+		f.run(100 * time.Millisecond)
+		most = max(most, len(n.service.calls.open))
+	}
+	if most == 0 || most > firstWindow/requestWeight {
+		t.Errorf("%d requests to a dead keeper were open at once", most)
+	}
+}
+
 // queuingPair returns a node that has just begun to send its peer 6 MB, which takes a second.
 func queuingPair(t *testing.T) (f *fleet, from, to *testNode) {
 	f, from, to = strainedPair(t, true)

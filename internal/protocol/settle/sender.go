@@ -18,6 +18,9 @@ const (
 	longestRest = 30 * time.Second
 	// leastCost is what a request is charged at least.
 	leastCost = 1 << 10
+	// A peer that has not replied since the last beat may be dead. Its open requests have at most
+	// firstWindow rows and offers in all, with each request counted as requestWeight more.
+	firstWindow, requestWeight = 80, 4
 )
 
 // sender paces the requests of all ties. Those of one round share datagrams.
@@ -27,6 +30,8 @@ type sender struct {
 	// loading is set while a round's rows are being read. That began at loadingSince.
 	loading              bool
 	loadingSince, freeAt time.Duration
+	// replied has the peers that have done so since the last beat.
+	replied map[link.Peer]bool
 }
 
 type outgoing struct {
@@ -53,29 +58,12 @@ func (s *Service) send() time.Duration {
 	if flying >= maxFlying {
 		return clock.Never
 	}
-	var round []outgoing
-	var missed misses
-	rows := 0
-	for _, sh := range s.shelves {
-		if sh.name == AnswersShelf && s.AnswersWait() {
-			continue
-		}
-		for _, t := range sh.ties {
-			if t.due && !t.busy {
-				t.due = false
-				if q := s.plan(sh, t); q != nil {
-					t.busy, round, rows = true, append(round, outgoing{sh, t, q, !t.checked}), rows+len(q.rows)
-				}
-			}
-		}
-	}
+	round, rows := s.planRound()
 	if p.due = false; rows == 0 {
 		s.dispatch(round, len(round))
 		return clock.Never
 	}
-	if !s.stopping { // Otherwise a backlog on a low shelf would shut out those above it.
-		slices.SortStableFunc(round, func(a, b outgoing) int { return cmp.Compare(b.tie.leftOut, a.tie.leftOut) })
-	}
+	var missed misses
 	store, loaded := s.Store, 0
 	p.loading, p.loadingSince = true, s.Now.Mono
 	s.Offload(func() { loaded, missed = load(store, round) }, func() {
@@ -87,6 +75,42 @@ func (s *Service) send() time.Duration {
 		return p.freeAt
 	}
 	return clock.Never
+}
+
+// planRound returns the requests that are due, and how many rows they have. A tie whose peer's window is full stays due.
+func (s *Service) planRound() (round []outgoing, rows int) {
+	var due []outgoing
+	open := map[link.Peer]int{}
+	for _, sh := range s.shelves {
+		for _, t := range sh.ties {
+			if t.busy {
+				open[t.Peer] += int(t.weight)
+			} else if t.due && (sh.name != AnswersShelf || !s.AnswersWait()) {
+				due = append(due, outgoing{shelf: sh, tie: t, first: !t.checked})
+			}
+		}
+	}
+	if !s.stopping { // Otherwise a backlog on a low shelf would shut out those above it.
+		slices.SortStableFunc(due, func(a, b outgoing) int { return cmp.Compare(b.tie.leftOut, a.tie.leftOut) })
+	}
+	for _, o := range due {
+		t, room := o.tie, maxRows+maxOffers
+		if !s.stopping && !s.sender.replied[t.Peer] {
+			room = firstWindow - open[t.Peer] - requestWeight
+		}
+		if room <= 0 {
+			t.leftOut++
+			continue
+		}
+		if t.due, o.request = false, s.plan(o.shelf, t, room); o.request == nil {
+			t.leftOut = 0
+			continue
+		}
+		t.busy, t.weight = true, int16(requestWeight+len(o.rows)+len(o.offers))
+		open[t.Peer] += int(t.weight)
+		round, rows = append(round, o), rows+len(o.rows)
+	}
+	return round, rows
 }
 
 // load reads the rows of as many requests as make a round, and returns how many those are.
@@ -128,7 +152,12 @@ func (s *Service) dispatch(round []outgoing, n int) {
 		for j := range o.rows {
 			o.rows[j].Body = nil
 		}
-		o.tie.sending = s.call(o.tie.Peer, link.KindRows, body, o.patience(), func(r *reply) { s.answered(o.shelf, o.tie, o.request, r) })
+		o.tie.sending = s.call(o.tie.Peer, link.KindRows, body, o.patience(), func(r *reply) {
+			if r != nil && !s.sender.replied[o.tie.Peer] {
+				s.sender.replied[o.tie.Peer], s.sender.due = true, true
+			}
+			s.answered(o.shelf, o.tie, o.request, r)
+		})
 	}
 	if s.stopping {
 		return

@@ -38,6 +38,8 @@ type tie struct {
 	patientUntil time.Duration
 	// leftOut counts the rounds in a row that have had no room for its request.
 	leftOut int32
+	// weight is how much of its peer's window the request that is out takes.
+	weight int16
 	// nearest is set on the first of the shelf's ties.
 	nearest bool
 	// due is set when there may be something to send, busy while a request is out, and cut once the peer is no keeper.
@@ -119,8 +121,9 @@ func (s *Service) awaitsMinutes(sh *shelf, t *tie, e *entry, blind bool) bool {
 	return false
 }
 
-// plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say. The newest rows go first.
-func (s *Service) plan(sh *shelf, t *tie) *request {
+// plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say.
+// It has at most room rows and offers, and the newest go first.
+func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 	q := &request{shelf: sh.name, named: hashPeers(t.named), check: check{to: s.compared(sh.name)}}
 	blind := s.passing && !t.tried && sh.name.Level == Cluster
 	var spare []Row
@@ -154,6 +157,8 @@ func (s *Service) plan(sh *shelf, t *tie) *request {
 			}
 		case !t.checked && !s.stopping || (e.unsent|e.unsure)&t.bit == 0:
 		case e.End() > due && !s.isUrgent(sh, t, e):
+		case len(q.rows)+len(q.offers) >= room:
+			left = true
 		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
 			q.rows = append(q.rows, Row{Key: e.Key})
 		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent || sh.lacksSecondCopy(e)):
