@@ -34,6 +34,8 @@ type Query struct {
 	Quantiles []float64
 	// Metrics keeps only the metrics of these names.
 	Metrics []string
+	// Safe turns an answer that is partial, or a window that is unsettled, into one that is not converged. MinCoverage is then 0.9 unless it is set.
+	Safe bool
 	// MinCoverage, from 0 to 1, turns an answer with a metric below it into one that is not converged.
 	MinCoverage float64
 	// OfCounted makes MinCoverage a share of the counted nodes, so that each side of a partition can meet it.
@@ -97,6 +99,9 @@ func (q Query) request(route string) request {
 	r.setNumbers("q", q.Quantiles)
 	r.setNumbers("le", q.Le)
 	r.query["metric"] = q.Metrics
+	if q.Safe {
+		r.query.Set("safe", "true")
+	}
 	if q.MinCoverage != 0 {
 		r.query.Set("min_coverage", strconv.FormatFloat(q.MinCoverage, 'g', -1, 64))
 	}
@@ -178,7 +183,7 @@ func (c *Client) Answer(ctx context.Context, q Query) (api.Answer, error) {
 }
 
 // History returns the final answers of the last hour, or with a Step the settled view, oldest first.
-// The query may not have an Epoch, a Wait, a MinCoverage, RegionCounts or Own.
+// The query may not have an Epoch, a Wait, Safe, a MinCoverage, RegionCounts or Own.
 // If the agent has missed some epochs, it returns those that it has, and a *LacksError.
 func (c *Client) History(ctx context.Context, q Query) ([]api.Answer, error) {
 	r := q.request("history")

@@ -118,6 +118,9 @@ func TestQuestions(t *testing.T) {
 		serve(t, address, &ms)
 	}
 	prints(t, address, canary[1], `^stable .* 40 +40 .* 100%`, `^canary .* 900 +900 .* 0%`)
+	gate := edit(t, blocks(t, "A canary gate", 1)[0], "5m", "5s") + "echo $?"
+	prints(t, address, edit(t, gate, "canary", "stable"), `\Atrue\n0\n`)
+	prints(t, address, gate, `\Afalse\n1\n`)
 	prints(t, address, blocks(t, "An error ratio", 1)[0], `\A0\.02\n\z`)
 	prints(t, address, blocks(t, "Top tenants", 1)[0], `^acme .*\nglobex .*\n(small-.*\n){8}\(other\) `)
 }
@@ -178,6 +181,28 @@ func TestAlertAndControllerThroughAPartition(t *testing.T) {
 	}
 }
 
+func TestAnAutoscalerGetsNoFigureInAPartition(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	testtool.Need(t, "promtool")
+	f := fleettest.Start(t, fleettest.Scenario(t, scenario.Options{Seed: 2, Nodes: 3, Epochs: 200, Loss: new(0.0), Gauges: 1}))
+	var ms atomic.Int64
+	ms.Store(40)
+	for node := range 3 {
+		serve(t, f.URL(node), &ms)
+	}
+	trigger := edit(t, blocks(t, "An autoscaler", 1)[0], "http://peerstat:7480", f.URL(0), "[1m]", "[4s]")
+	found := regexp.MustCompile(`serverAddress: (.*)\n +query: (.*)`).FindStringSubmatch(trigger)
+	ask, rate := fmt.Sprintf("promtool query instant %s '%s'", found[1], found[2]), `^\{\} => 1\d{3}\b`
+	prints(t, "", ask, rate)
+	f.Cut(scenario.Nodes(2))
+	prints(t, "", ask, `server_error.*503`)
+	prints(t, "", edit(t, ask, "/safe", ""), `^\{\} => \d`)
+	prints(t, f.URL(0), "peerstat answer requests --safe; echo $?", `covers 2 of the 3 nodes`, `^4$`)
+	f.Heal()
+	prints(t, "", ask, rate)
+}
+
 func TestAlertAndControllerWithTokens(t *testing.T) {
 	t.Parallel()
 	testtool.Need(t, "promtool")
@@ -193,4 +218,5 @@ func TestAlertAndControllerWithTokens(t *testing.T) {
 	alerts := edit(t, slo[1], "localhost:9090", startPrometheus(t, slo[0], address, address))
 	controller.Await(t, `admit 1.00: (converged), 1 of 1`)
 	prints(t, "", alerts, `ALERTS\{.*slo="availability"`)
+	prints(t, "", fmt.Sprintf(`promtool query instant http://any:%s@%s/safe 'sum(peerstat_fleet_per_second{metric="requests"})'`, readToken, address), `^\{\} => \d`)
 }

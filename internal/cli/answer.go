@@ -72,6 +72,8 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 	flags.Int64Var(&o.epoch, "epoch", 0, "show the epoch of this `number`")
 	flags.Int64Var(&o.after, "after", 0, "wait for an epoch after this `number`")
 	flags.DurationVar(&o.query.Wait, "wait", 0, "wait up to this long for an answer")
+	// --safe has no measured gain and no journal entry. It is off because a person wants each side's figures in a partition. Use it where a program acts on totals.
+	flags.BoolVar(&o.query.Safe, "safe", false, "say not converged in place of an answer that is partial or unsettled, or whose coverage is under 90% or --min-coverage")
 	flags.StringVar(&o.minCoverage, "min-coverage", "", "say not converged unless this `share` of the expected nodes reported each metric, like 0.95 or 95%")
 	flags.StringVar(&o.coverageOf, "coverage-of", "expected", "the `nodes` that --min-coverage is a share of: expected, or counted to pass on each side of a partition too")
 	// --watch and --json choose a form of output, so they have no measured gain and no journal entry. They are off because a person at a
@@ -180,8 +182,8 @@ func (o *answerOptions) check() (err error) {
 		return errors.New("--wait cannot be negative")
 	case o.watch && (o.query.Epoch != nil || o.query.After != nil || o.query.Wait != 0 || o.end != ""):
 		return errors.New("--watch shows every new answer, so it takes no --epoch, --after, --end or --wait")
-	case o.step != "" && (o.watch || o.query.Epoch != nil || o.query.Wait != 0 || o.query.Own || o.minCoverage != "" || o.query.OfCounted):
-		return errors.New("--step shows the past, so it takes no --watch, --epoch, --wait, --own, --min-coverage or --coverage-of")
+	case o.step != "" && (o.watch || o.query.Epoch != nil || o.query.Wait != 0 || o.query.Own || o.query.Safe || o.minCoverage != "" || o.query.OfCounted):
+		return errors.New("--step shows the past, so it takes no --watch, --epoch, --wait, --own, --safe, --min-coverage or --coverage-of")
 	case o.step != "" && o.explainsTail():
 		return errors.New("--step shows one breakdown of the tail: name it too, as in --by node")
 	}

@@ -23,6 +23,9 @@ const (
 	maxWait = 3 * time.Hour
 )
 
+// SafeCoverage is the least coverage of a safe read that names none.
+const SafeCoverage = 0.9
+
 // Parse reads a URL's query string. Every route takes q, metric, by, match, sort, tail, top, window, settled and le, and
 // this one also those in extra. Any other is refused: a misspelt min_coverage that was ignored would
 // pass answers that it was meant to stop. Without a q, Quantiles is nil.
@@ -53,6 +56,9 @@ func Parse(raw string, extra ...string) (Query, error) {
 				return q, fmt.Errorf("%s=%.64q: %w", name, text, err)
 			}
 		}
+	}
+	if q.Safe && !values.Has("min_coverage") {
+		q.MinCoverage = SafeCoverage
 	}
 	isRegion := func(m match.Matcher) bool { return m.Label == summary.RegionLabel }
 	q.Regions = slices.DeleteFunc(slices.Clone(q.Match), func(m match.Matcher) bool { return !isRegion(m) })
@@ -155,6 +161,8 @@ func (q *Query) set(name, text string) (err error) {
 		q.RegionCounts, err = boolean(text)
 	case "held_only":
 		q.HeldOnly, err = boolean(text)
+	case "safe":
+		q.Safe, err = boolean(text)
 	case "own":
 		q.Own, err = boolean(text)
 	}

@@ -50,6 +50,8 @@ type Query struct {
 	// Limits are the values at or below which the share of readings is wanted.
 	Limits []float64
 
+	// Safe withholds the figures of an answer that is partial, or of a window that is unsettled.
+	Safe bool
 	// MinCoverage withholds the figures unless every metric shown has at least this coverage:
 	// of the expected nodes, or with OfCounted of the counted ones.
 	MinCoverage  float64

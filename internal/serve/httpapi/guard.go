@@ -29,7 +29,7 @@ func needs(r *http.Request) rights {
 
 // isRead also holds for Prometheus's queries, which its clients post.
 func isRead(r *http.Request) bool {
-	return r.Method == http.MethodGet || r.Method == http.MethodHead || strings.HasPrefix(r.URL.Path, promquery.Path)
+	return r.Method == http.MethodGet || r.Method == http.MethodHead || promquery.Serves(r.URL.Path)
 }
 
 func isProbe(r *http.Request) bool {

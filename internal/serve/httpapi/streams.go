@@ -29,7 +29,7 @@ const (
 )
 
 func (s *Server) watch(w http.ResponseWriter, r *http.Request) {
-	q, ok := s.parse(w, r, "min_coverage", "coverage_of", "region_counts", "own")
+	q, ok := s.parse(w, r, "safe", "min_coverage", "coverage_of", "region_counts", "own")
 	if !ok {
 		return
 	}

@@ -75,7 +75,7 @@ func (e *Engine) Instant(ctx context.Context, text string, at time.Time) (vector
 
 // Range evaluates a query at each step from start to end.
 func (e *Engine) Range(ctx context.Context, text string, start, end time.Time, step time.Duration) (matrix promql.Matrix, notes annotations.Annotations, err error) {
-	err = e.evaluate(ctx, request{text, start, end, step}, func(r *promql.Result) (err error) {
+	err = e.evaluate(ctx, request{text: text, start: start, end: end, step: step}, func(r *promql.Result) (err error) {
 		notes = r.Warnings
 		matrix, err = r.Matrix()
 		return err
@@ -88,6 +88,7 @@ type request struct {
 	text       string
 	start, end time.Time
 	step       time.Duration
+	safe       *safety
 }
 
 // evaluate calls use with a query's result, whose memory is set aside until that returns. A live engine may call it again with a fuller one.
@@ -126,6 +127,7 @@ func (e *Engine) isInMajority() bool {
 
 func (e *Engine) evaluateOn(ctx context.Context, q *querier, r request, use func(*promql.Result) error) (err error) {
 	defer q.claim.Release()
+	q.safe = r.safe
 	source := storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
 		if e.Beside == nil {
 			return q, nil
@@ -151,6 +153,9 @@ func (e *Engine) evaluateOn(ctx context.Context, q *querier, r request, use func
 	result := prepared.Exec(ctx)
 	if result.Err != nil {
 		return result.Err
+	}
+	if err := q.refusal(); err != nil {
+		return err
 	}
 	if graph, is := result.Value.(promql.Matrix); is && len(q.pending) > 0 {
 		result.Value = q.withoutPending(graph)

@@ -12,6 +12,8 @@ import (
 
 // A form reads a request's parameters as Prometheus does, and keeps the first fault. A bad one reads as its default.
 type form struct {
+	// isSafe is set if it came to one of the safe routes.
+	isSafe bool
 	url.Values
 	now time.Time
 	err error

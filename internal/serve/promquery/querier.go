@@ -38,6 +38,8 @@ type querier struct {
 	live, forRule bool
 	// listing is set if only the series' labels are wanted.
 	listing bool
+	// safe, if not nil, has the query fail rather than give a result that may be short.
+	safe *safety
 
 	statement *parser.EvalStmt
 	// places has where each selector stands in the query, by its first matcher.

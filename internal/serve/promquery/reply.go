@@ -84,7 +84,7 @@ func refuse(w http.ResponseWriter, err error) {
 	case errors.Is(err, query.ErrBusy):
 		status, kind = http.StatusTooManyRequests, "unavailable"
 		w.Header().Set("Retry-After", "1")
-	case isUnavailable(err):
+	case isUnavailable(err) || errors.Is(err, errUnsafe):
 		status, kind = http.StatusServiceUnavailable, "unavailable"
 	case isSlow || errors.Is(err, context.DeadlineExceeded):
 		status, kind = http.StatusServiceUnavailable, "timeout"

@@ -24,6 +24,8 @@ import (
 const (
 	// Path begins every route. None of them changes anything, whatever its method.
 	Path = "/api/v1/"
+	// safePrefix goes before Path in the routes that give no result which may be short.
+	safePrefix = "/safe"
 	// version is that of the Prometheus whose engine this is. Grafana goes by it.
 	version = "3.10.0"
 
@@ -44,8 +46,13 @@ type server struct {
 
 // Register adds Prometheus's query API to mux.
 func Register(mux *http.ServeMux, view *render.View) {
-	mux.Handle(Path, &server{view: view, engine: sync.OnceValue(func() *Engine { return New(view) }), turns: make(chan struct{}, maxQueries)})
+	s := &server{view: view, engine: sync.OnceValue(func() *Engine { return New(view) }), turns: make(chan struct{}, maxQueries)}
+	mux.Handle(Path, s)
+	mux.Handle(safePrefix+Path, s)
 }
+
+// Serves reports whether a URL's path is one of the API's.
+func Serves(path string) bool { return strings.HasPrefix(strings.TrimPrefix(path, safePrefix), Path) }
 
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err := s.serve(w, r); err != nil {
@@ -61,7 +68,8 @@ func (s *server) serve(w http.ResponseWriter, r *http.Request) error {
 	if err := r.ParseForm(); err != nil {
 		return badRequestError{err}
 	}
-	f, route := &form{Values: r.Form, now: time.Now()}, strings.TrimPrefix(r.URL.Path, Path)
+	path, isSafe := strings.CutPrefix(r.URL.Path, safePrefix)
+	f, route := &form{Values: r.Form, now: time.Now(), isSafe: isSafe}, strings.TrimPrefix(path, Path)
 	var read func(context.Context, http.ResponseWriter, *form) error
 	switch route {
 	case "query":
@@ -119,7 +127,7 @@ func (s *server) graph(ctx context.Context, w http.ResponseWriter, f *form) erro
 
 func (s *server) evaluate(ctx context.Context, w http.ResponseWriter, f *form, r request) error {
 	limit := f.limit()
-	if f.err != nil {
+	if r.safe = f.safety(); f.err != nil {
 		return f.err
 	}
 	return s.engine().evaluate(ctx, r, func(result *promql.Result) error {

@@ -67,6 +67,9 @@ type script struct {
 	// tookDated is an epoch in which a node took a dated write.
 	tookDated int64
 
+	// prefix goes before the path of each request.
+	prefix string
+
 	view *render.View
 	mux  *http.ServeMux
 	mu   sync.Mutex
@@ -200,7 +203,7 @@ func (s *script) get(route string, pairs ...string) (r response) {
 	for pair := range slices.Chunk(pairs, 2) {
 		values.Add(pair[0], pair[1])
 	}
-	s.mux.ServeHTTP(w, httptest.NewRequestWithContext(s.t.Context(), http.MethodGet, Path+route+"?"+values.Encode(), nil))
+	s.mux.ServeHTTP(w, httptest.NewRequestWithContext(s.t.Context(), http.MethodGet, s.prefix+Path+route+"?"+values.Encode(), nil))
 	testtool.Must(s.t, json.Unmarshal(w.Body.Bytes(), &r))
 	r.Code = w.Code
 	return r

@@ -100,6 +100,6 @@ func (s *selection) addUp(ctx context.Context, r agent.Result, metrics []*summar
 			}
 		}
 	}
-	s.judge(out, r, counts, metrics)
+	s.judge(ctx, out, r, counts, metrics)
 	return out, s.charge(ctx, bytes+8*cap(out.values))
 }

@@ -151,7 +151,7 @@ func (s *selection) valuesOf(ctx context.Context, r agent.Result, metrics []*sum
 		bytes += shareBytes + 8*cap(out.timely.values) + shareBytes*len(out.ages)
 	}
 	if s.section != prom.State {
-		s.judge(out, r, a, metrics)
+		s.judge(ctx, out, r, a, metrics)
 		out.doubtIf(prom.IsFolded(a, q), folded)
 	}
 	return out, s.charge(ctx, bytes+8*cap(out.values))
@@ -171,8 +171,10 @@ func (s *selection) visit(subject prom.Subject, out *share, bytes *int) {
 }
 
 // judge notes what some figures lack, given an answer that was made of them.
-func (s *selection) judge(out *share, r agent.Result, a api.Answer, metrics []*summary.Metric) {
+func (s *selection) judge(ctx context.Context, out *share, r agent.Result, a api.Answer, metrics []*summary.Metric) {
 	out.heard = s.heardIn(r)
+	hazard := s.hazardIn(ctx, r, metrics)
+	out.doubtIf(hazard != "", hazard)
 	out.doubtIf(a.Status == api.Partial || a.Status == api.NotConverged && out.heard != nil, partial)
 	out.doubtIf(s.isOwed(r), owed)
 	out.doubtIf(a.Window == nil && a.Status == api.Converged && a.Covered() < a.Expected, short)

@@ -107,6 +107,9 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 		if reason := narrowCounts(&out, r.Total.Listed(), q); reason != "" {
 			return refused(r.Answer, reason), 0, nil
 		}
+		if reason := hazard(out, q); reason != "" {
+			return refused(r.Answer, reason), 0, nil
+		}
 		return out, 0, nil
 	}
 	if len(q.Regions) > 0 {
@@ -125,12 +128,12 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 		defer cancel()
 		q.Match = q.Match.Until(ctx.Done())
 	}
-	if reason := shortfall(out, figures, of, q); reason != "" {
-		return refused(r.Answer, reason), 0, nil
-	}
 	out.LabelledCounted = labelledCounted(figures, r.Window)
 	if !total.NearlyAll(fewestCounted(figures), out.Expected) {
 		out.Status = api.Partial
+	}
+	if reason := cmp.Or(hazard(out, q), shortfall(out, figures, of, q)); reason != "" {
+		return refused(r.Answer, reason), 0, nil
 	}
 	b := newBuilder(q, r.Window != nil)
 	b.filled = filled
@@ -217,6 +220,21 @@ func addWindow(out *api.Answer, r agent.Result) {
 	if w.Partial || w.MissingEpochs > 0 {
 		out.Status = api.Partial
 	}
+}
+
+// hazard says why a safe read may not have an answer, or returns "".
+func hazard(a api.Answer, q query.Query) string {
+	switch {
+	case !q.Safe:
+		return ""
+	case a.Window != nil && a.Window.MissingEpochs > 0:
+		return fmt.Sprintf("the read is safe, and the window lacks %d of its %d epochs", a.Window.MissingEpochs, a.Window.Epochs)
+	case a.Status != api.Converged:
+		return fmt.Sprintf("the read is safe, and the answer is partial: it covers %d of the %d nodes that are expected", a.Covered(), a.Expected)
+	case a.Window != nil && a.Window.Unsettled != "":
+		return "the read is safe, and the window is unsettled: " + a.Window.Unsettled
+	}
+	return ""
 }
 
 // shortfall says why an answer is below the query's least coverage, or returns "".

@@ -90,6 +90,35 @@ func TestAReplyIsPartialIfALabelledMetricCoversUnderNineTenths(t *testing.T) {
 	}
 }
 
+func TestASafeReadIsRefusedWhatMayBeShort(t *testing.T) {
+	requests := &summary.Batch{Counters: map[string]uint64{"requests": 1}}
+	for name, c := range map[string]struct {
+		params, refusal string
+		change          func(*reading)
+	}{
+		"whole":                      {"", "", func(*reading) {}},
+		"partial":                    {"", "covers 10 of the 12", func(r *reading) { r.Status, r.Expected = node.Partial, 12 }},
+		"a short stripe":             {"", "covers 8 of the 10", func(r *reading) { r.Figures.Summaries = append(r.Figures.Summaries, fleetOf(t, 1, 8)) }},
+		"a metric that nobody has":   {"&metric=errors", "comes whole from 0 of 10", func(*reading) {}},
+		"that, with no coverage due": {"&metric=errors&min_coverage=0", "", func(*reading) {}},
+		"a window":                   {"", "", func(r *reading) { r.Window = &node.Window{Epochs: 1, Counted: 10, Expected: 10} }},
+		"a missing epoch":            {"", "lacks 1 of its 2", func(r *reading) { r.Window = &node.Window{Epochs: 2, MissingEpochs: 1, Counted: 10, Expected: 10} }},
+		"unsettled": {"", "no keeper", func(r *reading) {
+			r.Window = &node.Window{Epochs: 1, Counted: 10, Expected: 10, Unsettled: "no keeper"}
+		}},
+	} {
+		r := readingOf(fleetOf(t, 1, 10, requests))
+		r.Status, r.Expected = node.Converged, 10
+		c.change(&r)
+		q, err := query.Parse("safe=true"+c.params, "safe", "min_coverage")
+		testtool.Must(t, err)
+		a, _, err := build(t.Context(), r, q)
+		if err != nil || (a.Status == api.Converged) != (c.refusal == "") || (a.Status == api.NotConverged) != (c.refusal != "") || !strings.Contains(a.Reason, c.refusal) {
+			t.Errorf("%s: the answer is %s (%s), with the error %v", name, a.Status, a.Reason, err)
+		}
+	}
+}
+
 func TestACostlyPatternEndsWithItsReaderOrIsRefused(t *testing.T) {
 	var batches []*summary.Batch
 	for i := range 5000 {

@@ -61,7 +61,7 @@ func keyOf(r reading, q query.Query) key {
 
 func queryKey(q query.Query, r agent.Result) string {
 	b := wire.AppendInt(make([]byte, 0, 128), q.Top)
-	for _, flag := range []bool{q.RegionCounts, q.OfCounted, r.Regions != nil, q.ByRegion, q.ByNode, q.SortByTail, q.Live} {
+	for _, flag := range []bool{q.RegionCounts, q.OfCounted, r.Regions != nil, q.ByRegion, q.ByNode, q.SortByTail, q.Live, q.Safe} {
 		b = wire.AppendBool(b, flag)
 	}
 	sort := -1.0
