@@ -417,7 +417,7 @@ Most violations were of time: a stop of over 3 s, a read that ran out, or a whol
 | A final window shrank by 8% in an upgrade from 25870f5. | The seeds happened to be upgraded just after a minute's end. A scenario now aims at that moment. |
 | One OTLP delta was confirmed and never counted. | Its first try ran out on a starved agent, in the long run. |
 
-All seven were mended, though [a late write](../docs/known-issues.md#lost-data) can still miss a minute whose keepers all crash and lose their disks.
+All seven were mended, though [a late write](sums-of-dated-writes.md) could then still miss a minute whose keepers all crash and lose their disks.
 Ten scenarios were added for the newest mechanisms, but five of the seven faults showed in earlier ones. So one pass clears nothing.
 
 ### Our mistakes

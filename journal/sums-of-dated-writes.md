@@ -47,10 +47,10 @@ The further rows go with their minutes, or an hour after their booking's hour. A
 | Add dated sums to the finished window | A window no longer knows its epochs apart, so it could not say which missing ones a metric fills. |
 | A hash sum of its bookings in the writer's own row | A reader would need all rows of the six days after its window. And a row that comes late to a stranded sum comes with an own row that is stranded too, so the hash would not arrive. |
 
-## Still open
+## A row that comes late to its booking
 
-Two nodes can share a booking. If one's row is lost with all its keepers before the other's has left, the sum has only one of them: `settle.TestRowsOfOneBookingCountThoughOneIsLostBeforeTheOtherLeaves`, which is expected to fail.
-This is a regression, since grafts held that case, and it breaks S2 and S3.
+Two nodes can share a booking. If one's row is lost with all its keepers before the other's has left, the sum had only one of them, with no flag.
+Grafts had held that case. An independent reading of the tests found that `settle.TestRowsOfOneBookingCountThoughOneIsLostBeforeTheOtherLeaves` had been made an expected failure.
 
 We ran that scenario on settlement alone, with 24 simulated nodes and 40 seeds. In 10 the cut-off node was among the keepers that lost their disks, and those are left out.
 
@@ -63,7 +63,7 @@ We ran that scenario on settlement alone, with 24 simulated nodes and 40 seeds. 
 | Its writer deletes it, and books it anew at the heal | 30 | 0 | 0 | 0 |
 | The same with two nodes cut off, and no disk lost | 40 | 0 | 0 | 40 |
 
-So the late row can also displace a write that had reached the history. Of these mends, only the first was tried:
+So the late row can also displace a write that had reached the history. Of these mends, the first and the last were built:
 
 | Option | Verdict |
 | --- | --- |
@@ -71,4 +71,31 @@ So the late row can also displace a write that had reached the history. Of these
 | Mark a sum that differs from its keeper's rows | Weights and checksums show that two sums differ, but not whether one contains the other. A sum that displaces another looks like ordinary growth. |
 | A booking for each writer | It is exact, but the history would take a row from every writer. |
 | A booking for each writer only while it is cut off | Nothing counts twice, as the key is fixed before the row exists. It leaves the epoch and a half before a node notices a cut, and a node that crashes. It changes stored keys. |
-| A booking's sum lists its processes' rows and their weights | This is the one to build. A keeper that meets two sums, of which neither contains the other, keeps the window `owed` until one contains both. Only one booking's rows are listed, so the cost should be well below that of grafts. To count both writes, it must also fetch the rows that the kept sum lacks. |
+| Book by the fingerprint of the total that counted the writer | A node can be cut off between that total and its row's leaving. Any key that is fixed before delivery has such a gap. |
+| Name only a sum's direct parts, with their weights | A lost row and a late one may be in the same part, whose cache is lost too. |
+| Keep the rows wherever their sums are | A large region's keepers would take a row from every writer. |
+| A booking's sum lists its processes' rows | **Chosen** |
+
+**The rule:** a booking's sum replaces a copy only if it has all of that copy's members. Otherwise it waits in memory as a rival, and after 20 s the node fetches the rows that only one of the two has, and adds them to the other.
+
+That is a graft again, but of one kind. The old ones had a path for a lighter sum, one for a heavier and one for a tie, and a reply that told a maker of heavier copies. Three things made those one:
+
+- Each member adds a hash to the weight. So sums with different members never tie, and the usual digests show that they differ.
+- A keeper asks for any copy whose weight differs, lighter or not. So the two always meet at a keeper, and nobody has to fetch a sum.
+- The copy on disk stays until one contains it. So no read loses a write that it has shown, and a crash only makes peers offer the rival again.
+
+A process now numbers its made-up boots in order, so its rows of an hour are one range. The lists are in `settle`, and bodies know nothing of them.
+
+| Bytes between agents for a write, as above | Before | With members |
+| --- | --- | --- |
+| A day back | 574 | 625 |
+| Two hours back | 3,506 | 4,933 |
+
+Two hours back, each epoch's 60 rows go to 60 sums, so each is a range of its own there. Undated sums have no list, and a calm day costs nothing more.
+
+The test now passes on 40 seeds with each of the three weights. `TestEveryDatedWriteOfWhichACopySurvivesCountsOnce` cuts off or crashes up to four writers, and then empties the keepers of two clusters and sometimes a group, from ten minutes to seven hours later. In 600 seeds it lost and doubled nothing.
+
+**What is left.**
+
+- A sum of over 16,384 ranges lists none, and goes by its weight. The grafts' limit was 4,096 rows. Lists of a whole fleet of 200,000 writers would be over a megabyte in each slice of each minute.
+- If each of two sums has members whose rows are lost, neither can be completed. The keeper keeps its copy, with all that could be fetched, and its windows are not final. That happened in 2 of those 600 seeds, with right figures: a slice lists all the rows of a block that has any metric in it, so the rows in dispute had none.

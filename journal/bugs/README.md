@@ -411,7 +411,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | W22 | The documents claimed too much | Mended | `known.TestTheManualListsExactlyTheIssuesThatHaveTests` |
 | L1 | [A log's position was lost in a long absence](a-position-lost-in-a-long-absence.md) | Mended | `faults.TestAPositionOutlastsALongAbsence` |
 | L2 | [Two processes of one name both confirm writes, and the live answer has one's](../a-name-with-two-processes.md) | Open. Windows have both. | `faults.TestAProcessThatIsCutOffTakesNoEpochFromItsReplacement`, expected to fail |
-| L3 | [A late row is lost if its siblings went after being summed](sums-that-outlived-their-parts.md) | In part | `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`; `settle.TestRowsOfOneBookingCountThoughOneIsLostBeforeTheOtherLeaves`, expected to fail |
+| L3 | [A late row is lost if its siblings went after being summed](sums-that-outlived-their-parts.md) | Mended | `faults.TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost`, `settle.TestRowsOfOneBookingCountThoughOneIsLostBeforeTheOtherLeaves` |
 | L4 | [A node with late answers sends no rows for 30 s](../settling-on-busy-hosts.md) | In part. That now takes answers that are 6.5 s late, and not 3. | None |
 | L5 | A change of datagram format leaves writes out of windows | Open. Format 4 has not changed since. | None |
 | L6 | [Scraped and OTLP growth is lost across restarts](a-series-that-was-new-since-a-crash.md) | In part. The rest is a flagged lower bound. | `otlp.TestASeriesThatIsNewSinceACrashCountsFromZero` |

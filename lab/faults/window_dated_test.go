@@ -102,6 +102,30 @@ func TestDatedWritesReachAMinuteOfDatedWritesWhoseRowsAreLost(t *testing.T) {
 	})
 }
 
+// The two writes share a booking. Every copy of the first one's row is lost before the second leaves its node.
+func TestACutOffNodesDatedWriteJoinsASumWhoseOtherRowsAreLost(t *testing.T) {
+	each(t, otherSites, func(t *testing.T, other int) {
+		s := sitesOfTwo(t)
+		s.afterMinute(2*time.Minute + 5*time.Second)
+		heal := s.Cut(scenario.Nodes(1))
+		s.sell(100, true, 0)
+		s.sell(1000, true, 1)
+		s.until(s.Now() + 6*time.Minute)
+		lost := []int{0, 2 * other, 2*other + 1}
+		for _, m := range lost {
+			s.Kill(m)
+		}
+		s.startAll(lost, scenario.EmptyDisk)
+		s.until(s.Now() + 30*time.Second)
+		heal()
+		s.until(s.Now() + 2*time.Minute)
+		ask := s.minute()
+		s.wantFinal(9, ask, 1110)
+		ask.ByRegion = true
+		s.wantFinal(0, ask, 1110)
+	})
+}
+
 func TestABackfillSendsUnderTwoKilobytesAWrite(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()

@@ -496,13 +496,11 @@ func (b *Book) take(w *Write, p *Page, epoch int64) {
 	}
 }
 
-func (b *Book) madeUpBoot(nth uint64) uint32 { return uint32(ident.Mix(uint64(b.host.Boot), nth, 0)) }
+// madeUpBoot numbers rows in order, so that a sum lists many as one range.
+func (b *Book) madeUpBoot(nth uint64) uint32 {
+	return uint32(ident.Mix(uint64(b.host.Boot), 0, 0) + nth)
+}
 
 func (b *Book) isOwnBoot(boot uint32) bool {
-	for nth := range b.madeUp {
-		if boot == b.madeUpBoot(nth+1) {
-			return true
-		}
-	}
-	return boot == b.host.Boot
+	return boot == b.host.Boot || uint64(boot-b.madeUpBoot(1)) < b.madeUp
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 // holdersOf returns the nodes that have rows of any shelf of some kind.
@@ -242,13 +241,14 @@ func TestABackfillAddsToAnHourWhoseRegionalRowsWereLost(t *testing.T) {
 	f.nodes[1].expect(nil)
 }
 
+// The cut-off row is lighter than the lost one, as heavy, or heavier.
 func TestRowsOfOneBookingCountThoughOneIsLostBeforeTheOtherLeaves(t *testing.T) {
-	known.Bug(t, "A cut-off node's dated write can miss a sum whose other rows were lost", `these are lost`, func(t *testing.T) {
-		for seed := range uint64(4) {
+	for seed := range uint64(12) {
+		for _, weight := range []uint64{1, 2, 3} {
 			f := newFleet(t, seed, 9, 3, 3, 3, 3, 3)
 			away, lost := f.nodes[1], Source{ID: f.nodes[0].ID}.Shelf()
 			away.side = 1
-			away.writeLate(2)
+			away.writeLate(weight)
 			f.nodes[0].writeLate(2)
 			f.run(10 * time.Minute)
 			loseDisks(f.holdersOf(func(name Shelf) bool { return name == lost }))
@@ -258,6 +258,7 @@ func TestRowsOfOneBookingCountThoughOneIsLostBeforeTheOtherLeaves(t *testing.T) 
 			away.side = 0
 			f.run(healsWithin)
 			f.nodes[12].expect(nil)
+			f.expectNoRivals()
 		}
-	})
+	}
 }

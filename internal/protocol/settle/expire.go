@@ -99,7 +99,7 @@ func (s *Service) followLag(hours int) {
 		return
 	}
 	for _, e := range s.entries {
-		if start := time.Duration(e.Start) * time.Second; e.Span == Hour && e.weight >= OnTime && theirs < start && start < theirs+lag/2 {
+		if start := time.Duration(e.Start) * time.Second; e.Span == Hour && e.plainWeight(e.weight) >= OnTime && theirs < start && start < theirs+lag/2 {
 			return
 		}
 	}

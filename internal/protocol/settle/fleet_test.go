@@ -51,6 +51,8 @@ func (w writes) Add(rows []Row) ([]byte, error) {
 
 func (w writes) Join(rows []Row) ([]byte, error) { return w.Add(rows) }
 
+func (w writes) Combine(rows []Row) ([]byte, error) { return w.Add(rows) }
+
 func (w writes) Over(rows []Row, _ []string, _ ...string) ([]byte, error) { return w.Add(rows) }
 
 func (w writes) Best(rows []Row, _ []string, _ ...string) (best []byte, _ error) {

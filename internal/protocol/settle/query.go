@@ -37,6 +37,8 @@ type Query struct {
 	Labels []string
 	// Of, if not zero, is the only node whose rows are needed of a cluster's shelf.
 	Of ident.ID
+	// Members, if there are any, ask a cluster's shelf for their rows of the period between From and To, as they are.
+	Members ident.Ranges
 }
 
 func (q Query) append(b []byte) []byte {
@@ -48,7 +50,7 @@ func (q Query) append(b []byte) []byte {
 		}
 	}
 	if q.Shelf.Level == Cluster {
-		b = q.Of.Append(b)
+		b = appendMembers(q.Of.Append(b), q.Members)
 	}
 	return b
 }
@@ -57,7 +59,7 @@ func readQuery(r *wire.Reader) Query {
 	names := func() []string { return readList(r, r.Len(), func() string { return string(r.Bytes(r.Len())) }) }
 	q := Query{Shelf: readShelf(r), From: r.Varint(), To: r.Varint(), Step: r.Varint(), Metrics: names(), Labels: names()}
 	if q.Shelf.Level == Cluster {
-		q.Of = ident.ReadID(r)
+		q.Of, q.Members = ident.ReadID(r), readMembers(r)
 	}
 	return q
 }
@@ -78,7 +80,7 @@ func (q Query) step(p Period) (start int64, ok bool) {
 func (sh *shelf) weigh(q Query) (weight uint64) {
 	for i := range sh.rows {
 		if e := &sh.rows[i]; e.Start >= q.From && e.End() <= q.To {
-			weight += e.weight
+			weight += e.plainWeight(e.weight)
 		}
 	}
 	return weight
@@ -185,6 +187,9 @@ func (q Query) answer(index []entry, store Store, figures Figures) (result []Row
 	if q.Step == Verbatim {
 		return q.verbatim(index, store)
 	}
+	if q.Members != nil {
+		return q.memberRows(index, store)
+	}
 	part := func(k Key) Period {
 		if _, whole := q.step(k.In(Minute)); whole && k.Span == Epoch {
 			return k.In(Minute)
@@ -206,7 +211,7 @@ func (q Query) answer(index []entry, store Store, figures Figures) (result []Row
 	}
 	slices.SortFunc(keys, Key.Compare)
 	for _, key := range keys {
-		rows := missed.get(store, parts[key]...)
+		rows := dropMembers(missed.get(store, parts[key]...))
 		if missed.any() {
 			return nil, missed, ErrUnreached
 		}
@@ -240,7 +245,7 @@ func (q Query) cover(index []entry) (keys []Key) {
 			_, stands[stream(e.Key, e.Span)] = q.step(e.Period)
 		}
 		if whole, ok := e.rolledInto(); ok {
-			lacks[whole] += int64(e.weight)
+			lacks[whole] += int64(e.weightIn(whole, e.weight))
 		}
 	}
 	hasInterimParts := func(k Key) bool { return k.Level > Process && k.isBackfill() }

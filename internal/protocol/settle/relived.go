@@ -26,7 +26,9 @@ type early struct {
 func (s *Service) earlyRows(from, to int64) (rows []early) {
 	for _, sh := range s.shelves {
 		for at, _ := sh.search(Key{Period: Period{Start: from, Span: Minute}}); at < len(sh.rows) && sh.rows[at].Span == Minute && sh.rows[at].Start <= to; at++ {
-			rows = append(rows, early{sh.rows[at].Key, sh.rows[at].weight, s.Epochs.At(s.Now.Wall)})
+			if e := &sh.rows[at]; e.Booked == 0 { // Dated rows cover nobody.
+				rows = append(rows, early{e.Key, e.weight, s.Epochs.At(s.Now.Wall)})
+			}
 		}
 	}
 	return rows

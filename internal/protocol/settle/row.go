@@ -204,7 +204,7 @@ type Row struct {
 	// Weight decides between copies: the heavier replaces the lighter. It is at least 1. A process gives its row
 	// a greater weight whenever it adds to it, and a sum weighs as much as its parts together.
 	Weight uint64
-	// Body is the figures, which only Figures reads. It is never changed, and has at most MaxBody bytes.
+	// Body is the figures, which only Figures reads, after any list of members. It is never changed, and has at most MaxBody bytes.
 	Body []byte
 	// OneSided is set in a read's result that may be of one side of a cut (sides.go).
 	OneSided bool
@@ -217,6 +217,8 @@ type Figures interface {
 	Add(rows []Row) ([]byte, error)
 	// Join adds up a source's rows of one hour: its minutes, or its bookings. It returns a body that Add takes.
 	Join(rows []Row) ([]byte, error)
+	// Combine adds up rows of one source and period that have no write in common.
+	Combine(rows []Row) ([]byte, error)
 	// Over adds up rows of the same nodes, oldest first. Those of one period have different bookings. Given one row of a process,
 	// and no metric or label, it does as Join does. Labels are as in a Query.
 	Over(rows []Row, metrics []string, labels ...string) ([]byte, error)

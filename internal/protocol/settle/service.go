@@ -13,6 +13,7 @@
 // That is delivery, repair and healing. Nothing counts twice, because a sum has one row of each source. Nodes need not
 // agree on who keeps what: a sum made from too few rows is lighter than the one made from all, and gives way to it.
 // Dated writes have sums of their own, so they need no older row to reach the history (booking.go).
+// Nothing awaits those writes, so such a sum must also contain the copy that it replaces (rivals.go).
 //
 // Like the node that drives it, a Service is a pure state machine and is not safe for concurrent use.
 package settle
@@ -93,6 +94,7 @@ type Service struct {
 	answers    answers
 	copying    copying
 	sides      sides
+	rivals     rivals
 	unreadable unreadable
 	// Reading is held, beside the node, by the one large read that runs.
 	Reading sync.Mutex
@@ -129,7 +131,7 @@ func New(h Host) *Service {
 	for key, weight := range h.Store.All() {
 		sh := s.shelf(key.Shelf())
 		sh.rows = append(sh.rows, entry{Key: key, weight: weight})
-		heaviest[key.Period] = max(heaviest[key.Period], weight)
+		heaviest[key.Period] = max(heaviest[key.Period], key.plainWeight(weight))
 	}
 	s.expiry.newest = agedTo(heaviest, h.Now.Wall)
 	for _, sh := range s.shelves {
@@ -208,6 +210,8 @@ func (s *Service) run() {
 		s.countBeat(sh)
 		s.elect(sh)
 	}
+	s.compareRivals()
+	s.mergeRivals()
 	s.sum(s.sumsToMake)
 }
 

@@ -479,6 +479,7 @@ type opaque struct{}
 
 func (opaque) Add([]Row) ([]byte, error)                       { return nil, wire.ErrMalformed }
 func (opaque) Join([]Row) ([]byte, error)                      { return nil, wire.ErrMalformed }
+func (opaque) Combine([]Row) ([]byte, error)                   { return nil, wire.ErrMalformed }
 func (opaque) Over([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
 func (opaque) Best([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
 func (opaque) Reopen([]byte, int64) []byte                     { return nil }

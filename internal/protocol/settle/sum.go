@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"peerstat/internal/base/ident"
 )
 
 // A job makes at most maxSums sums, and begins no other once it has read sumBytes.
@@ -64,6 +66,9 @@ func (sh *shelf) eachSum(k Key, yield func(sum Key, dueAt int64)) {
 	}
 }
 
+// standsFor reports whether a sum of some weight leaves none to make of parts that have another. A booking's may be heavier, and yet lack one.
+func (k Key) standsFor(sum, parts uint64) bool { return sum == parts || sum > parts && !k.hasMembers() }
+
 // sums returns what is left to add up of a shelf: each row whose parts outweigh it.
 func (s *Service) sums(sh *shelf) (sums []*sum) {
 	cutoff := s.cutoff(sh.name)
@@ -82,12 +87,12 @@ func (s *Service) sums(sh *shelf) (sums []*sum) {
 	}
 	weights, due := map[Key]uint64{}, map[Key]*sum{}
 	for i := range sh.rows {
-		into(&sh.rows[i], func(key Key) { weights[key] += sh.rows[i].weight })
+		into(&sh.rows[i], func(key Key) { weights[key] += sh.rows[i].weightIn(key, sh.rows[i].weight) })
 	}
 	for key, weight := range weights {
 		// A block's sum becomes several rows, and to hold one says nothing of the others.
-		held := key.Level != Block && s.held(key.Shelf()).weight(key) >= weight
-		if !held && sh.summed[key] < weight && (key.Level == Process || !s.expired(key)) {
+		held := key.Level != Block && key.standsFor(s.held(key.Shelf()).weight(key), weight)
+		if !held && !key.standsFor(sh.summed[key], weight) && (key.Level == Process || !s.expired(key)) {
 			due[key] = &sum{shelf: sh, Row: Row{Key: key, Weight: weight}}
 			sums = append(sums, due[key])
 		}
@@ -150,9 +155,12 @@ func (m *sum) make(store Store, figures Figures) (bytes int) {
 	}
 	made := Row{Key: m.Key}
 	for _, row := range rows {
-		made.Weight, bytes = made.Weight+row.Weight, bytes+len(row.Body)
+		made.Weight, bytes = made.Weight+row.weightIn(m.Key, row.Weight), bytes+len(row.Body)
 	}
-	switch {
+	if m.hasMembers() {
+		defer m.listMembers(membersOf(rows))
+	}
+	switch rows = dropMembers(rows); {
 	case m.Level == History || m.Span == Day:
 		made.Body, m.err = over(figures, rows, func(k Key) Period { return k.In(m.Span - 1) }, nil)
 	case m.Level == rows[0].Level:
@@ -172,6 +180,12 @@ func (m *sum) make(store Store, figures Figures) (bytes int) {
 		}
 	}
 	return bytes
+}
+
+func (m *sum) listMembers(members ident.Ranges) {
+	for i := range m.made {
+		m.made[i].Body = withMembers(members, m.made[i].Body)
+	}
 }
 
 // over adds up one stretch of time. On a history shelf the rows of each part of it overlap, and only their best counts.
@@ -211,20 +225,22 @@ func (s *Service) summed(m *sum) {
 		if row.Level != Process && !s.hasRoomFor(row.Key) {
 			continue
 		}
-		sh := s.shelf(row.Shelf())
 		s.sides.inherit(row.Key, m.parts)
-		switch e := s.keep(sh, row); {
-		case e == nil:
-		case sh == m.shelf:
+		s.admit(row, func(sh *shelf, e *entry) {
+			if e.Level != Block && e.weight == m.Weight {
+				delete(m.shelf.summed, e.Key)
+			}
+			if sh != m.shelf {
+				s.offer(sh)
+				return
+			}
 			e.unsent, e.unsure, e.given = 0, e.unsent, sh.find(m.parts[0]) != nil && sh.find(m.parts[0]).given
 			if s.goesByTheHour(m.parts[0]) {
 				s.sendLateHour(sh, e)
 			}
-		default:
-			s.offer(sh)
-		}
+		})
 	}
-	if m.Level == Block || s.held(m.Shelf()).weight(m.Key) < m.Weight {
+	if m.Level == Block || !m.standsFor(s.held(m.Shelf()).weight(m.Key), m.Weight) {
 		if m.shelf.summed == nil {
 			m.shelf.summed = map[Key]uint64{}
 		}

@@ -230,7 +230,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if at := slices.IndexFunc(sh.ties, func(t *tie) bool { return t.ID == from.ID && (t.boot == from.Boot || t.boot == 0) }); at >= 0 { // It may be a clone.
 		back = sh.ties[at]
 	}
-	passesOn := sh.first && sh.name != AnswersShelf && len(q.rows) > 0
+	passesOn := sh.passesOn() && len(q.rows) > 0
 	lag := s.Store.Lag()
 	if lag >= Behind { // A reply that declines says nothing of any row, so the sender goes elsewhere.
 		s.replyNow(from.Peer, s.replyHeadAs(id, false))
@@ -274,19 +274,27 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	}
 }
 
+// passesOn reports whether the node gives the other keepers a shelf's new rows at once.
+func (sh *shelf) passesOn() bool { return sh.first && sh.name != AnswersShelf }
+
 // takeRow stores one of a request's rows, if the node wants it. A node that stops wants none, and its reply declines.
 func (s *Service) takeRow(row Row, q *request, back *tie) bool {
-	if !s.wants(s.held(q.shelf), row) || s.stopping {
+	sh, isEntrusted := s.held(q.shelf), q.flags&stops != 0
+	isRival := s.isRival(sh, row)
+	if !s.wants(sh, row) || s.stopping || isRival && s.rivals.bytes > maxRivalBytes {
 		return false
 	}
-	sh := s.shelf(q.shelf)
 	if q.flags&oneSided != 0 {
 		s.takeOneSided(sh, row)
 	}
-	e := s.keep(sh, row)
-	if e.entrusted = q.flags&stops != 0; !back.cut {
-		e.unsent &^= back.bit
-	}
+	s.admit(row, func(sh *shelf, e *entry) {
+		if e.entrusted = isEntrusted; !back.cut && e.weight == row.Weight {
+			e.unsent &^= back.bit
+		}
+		if isRival && (isEntrusted || sh.passesOn() && !s.Link.Strained()) { // The request has been served.
+			s.offer(sh)
+		}
+	})
 	return true
 }
 
@@ -316,12 +324,15 @@ func (s *Service) serveCheck(from link.Sender, sh *shelf, back *tie, q *request,
 	if a.named, _ = s.choose(sh.name, sh.name.copies(), sh.known(), nil); hashPeers(a.named) != q.named {
 		a.flags |= renames
 	}
-	if q.flags&wantsToDrop != 0 && sh.first && back.bit == 0 && !slices.Contains(a.named, from.Peer) && s.inStep(sh, q.check.to) && len(s.unsaved(sh)) == 0 {
+	if q.flags&wantsToDrop != 0 && sh.first && back.bit == 0 && !slices.Contains(a.named, from.Peer) && s.inStep(sh, q.check.to) && len(s.unsaved(sh)) == 0 && !s.rivals.hasAny(sh.name) {
 		a.flags |= releases
 	}
 }
 
 func (s *Service) wants(sh *shelf, row Row) bool {
+	if s.isRival(sh, row) {
+		return !s.rivals.has(row) && s.hasRoomFor(row.Key)
+	}
 	return s.replaces(sh, row) && s.hasRoomFor(row.Key) && (row.Level != Answer || row.Start >= s.answers.from)
 }
 
