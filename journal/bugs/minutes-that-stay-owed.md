@@ -19,6 +19,21 @@
 
 **A wrong guess.** Forgotten nodes seemed to come back after a crash of all. The simulator saves a node's state once a minute, and the crash came 45 s after the order.
 
-**No fault.** A node that crashes and starts on its folder under another name leaves its old name silent, and so owed, as any crash does. In the simulator, `forget` of that name made all its minutes final.
-
 **A false alarm.** A minute seemed to take over three minutes to heal: it owed 5, then 4, then 2. All its reads showed that it had owed nothing since 66 s after the heal. Dated writes kept reaching it, and it was owed whenever one had risen in some slices and not yet in others.
+
+## Waits that nobody could end
+
+Later checks of real agents found four more. We looked for one rule behind them. Two share one: **whoever follows a process finishes what only that process could have said.** The other two took a lack of rows for a debt.
+
+| Case | Cause | Now |
+| --- | --- | --- |
+| After a crash and a start in place on another disk, a minute stayed owed through `forget`, and named nobody. A lone node's named its region, which `forget` refuses. | The ids beyond a region's first and last node have one speaker. Neighbours take over from a silent node, but its successor had ended the silence. A write-off covers only the node's own id. | The successor covers the vacant ids from its predecessor's last row on. |
+| After a crash and a rename on the same folder, all later minutes waited for the old name. | We had called that no fault, as `forget` ends it. But only that folder could deliver the name's rows, and it had. | The successor forgets the name once peers have those rows. It does not if the name has run elsewhere since, or was awaiting a namesake. |
+| A window from before the fleet began was never final. | Only a window that held the fleet's first epoch could tell that time from an outage. | A window of which nobody has said anything reads on to the present, and is closed if the first epoch that is heard of is the fleet's first. |
+| For 30 s after a minute's end, `waiting_for.count` was the whole fleet while one node was down. | No row had risen yet, and each node counted as awaited. | An epoch with no row counts the nodes that its live answer lacks. |
+
+`TestForgettingWhomWindowsNameEndsEveryWait` restarts nodes on any disk, and then forgets whomever windows name. In its first form 19 of 80 seeds failed, and with the first mend 2 of 240. Those had a process that crashed before it made a row, after one that had stopped. With that case too, 1 of 800 failed, in which a start cut a stop short. That one is not traced. As it stands, with loss and pauses, 400 of 400 pass.
+
+**Not repeated.** Once, after a clean stop and a start on an old disk, one epoch waited for that name, and `forget` gave 409. About 2,000 simulated fleets did not show it. We built a `forget` that also writes off each step of the history that names the node. No test reached that code, so it was dropped.
+
+**Not mended.** With default folders, an agent that takes the name of another on its host gets that one's folder. What its own folder had not delivered stays there, as on any disk that is left behind.

@@ -32,15 +32,12 @@ None of these has a test yet.
 
 **Repeated on real agents, and not mended:**
 
-- A window from before the fleet began has the writes that were dated to it, but never turns final, and waits for nobody.
-- After a crash and a start in place on an empty disk, `forget` is taken, but two minutes stay owed and name nobody. After a clean stop and a start on an old disk, `forget` gets 409.
-- After a crash and a rename on the same folder, later minutes wait for the old name, though its log is delivered.
-- `waiting_for.count` can be too high. With one node down it was the whole fleet for about 30 s after a minute's end.
 - An OTLP total that alternates between two values of an attribute gave 1,800 for 1,200, flagged.
 - With 16 MiB of history and 13 MB of rows a minute, minutes are evicted before they settle, and never turn final.
 
 **Seen once, with the present rule for windows:**
 
+- After a clean stop and a start on an old disk, one epoch stayed owed and `forget` gave 409. [It has not been repeated](minutes-that-stay-owed.md#waits-that-nobody-could-end).
 - Dated writes had not left their node 8 to 13 s after the close.
 - A healthy node was left out of an answer after a late heal.
 - One draft of the send budgets expected 801 nodes of 800.

@@ -126,6 +126,45 @@ func TestACutOffNodesDatedWriteJoinsASumWhoseOtherRowsAreLost(t *testing.T) {
 	})
 }
 
+func TestDatedWritesFromBeforeTheFleetBeganTurnFinal(t *testing.T) {
+	ages := map[string]time.Duration{"minutes": 10 * time.Minute, "hours": 3 * time.Hour, "days": 50 * time.Hour}
+	each(t, ages, func(t *testing.T, age time.Duration) {
+		s := openShops(t, nil, 2, 2)
+		s.until(s.midway(s.first))
+		s.first -= int64(age / s.Length)
+		s.sell(7, true, 1)
+		s.until(s.Now() + 2*time.Minute)
+		ask := s.minute()
+		if age > 6*time.Hour {
+			ask.End, ask.Window = (ask.End-1).Truncate(time.Hour)+time.Hour, time.Hour
+		}
+		s.wantFinal(0, ask, 7)
+		ask.Step = ask.Window
+		if r := s.salesOn(0, ask); len(r.Steps) != 1 || !r.Steps[0].Final {
+			t.Errorf("the steps are %+v (%v)", r.Steps, r.err)
+		}
+	})
+}
+
+// The fleet is down in that minute, and a node that may have run in it has yet to come back.
+func TestADatedWriteToAnOutageIsNotTakenForOneFromBeforeTheFleet(t *testing.T) {
+	t.Parallel()
+	s := openShops(t, nil, 2, 2)
+	s.afterMinute(time.Minute)
+	crash(s.fleet, s.all)
+	s.first += 24
+	s.afterMinute(2 * time.Minute)
+	s.startAll([]int{0, 1, 2}, scenario.EmptyDisk)
+	s.until(s.Now() + 30*time.Second)
+	s.startAll([]int{3}, scenario.SameDisk)
+	s.until(s.Now() + 30*time.Second)
+	s.sell(7, true, 1)
+	s.until(s.Now() + 2*time.Minute)
+	if r := s.salesOn(0, s.minute()); r.Final || r.least != 7 {
+		t.Errorf("the minute has %v", r)
+	}
+}
+
 func TestABackfillSendsUnderTwoKilobytesAWrite(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()

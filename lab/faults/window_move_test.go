@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
 )
 
 // move restarts some machines on their folders, in the nth region that each has had.
@@ -61,4 +63,33 @@ func moveInBatches(t *testing.T, batches [][]int) {
 		w.writeFor(30 * time.Second)
 	}
 	w.expectFinal(w.writeFor(5*time.Minute)-2*time.Minute, 15*time.Minute, 0)
+}
+
+// The last writes before the crash are only in the log.
+func TestAllMinutesAreFinalAfterACrashAndARename(t *testing.T) {
+	type change struct {
+		down   time.Duration
+		region string
+	}
+	changes := map[string]change{
+		"at once": {time.Second, ""}, "after minutes": {3 * time.Minute, ""},
+		"once it has aged out": {8 * time.Minute, ""}, "with its region": {time.Minute, "elsewhere"},
+	}
+	each(t, changes, func(t *testing.T, c change) {
+		const renamed = 6
+		options := sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, cfg *node.Config) { cfg.ForgetAfter = 5 * time.Minute }}
+		w := &writers{startWith(t, inRegions(t, ordinary, 4, 3), options), map[int64]int{}}
+		w.until(w.midway(5))
+		w.writeFor(2 * time.Minute)
+		heal := w.Cut(scenario.Nodes(renamed))
+		w.writeFor(30 * time.Second)
+		w.Kill(renamed)
+		heal()
+		w.until(w.Now() + c.down)
+		if w.s.Nodes[renamed].Name += "-new"; c.region != "" {
+			w.ChangeRegion(renamed, c.region)
+		}
+		w.Start(renamed, scenario.SameDisk)
+		w.expectFinal(w.writeWatching(4*time.Minute)-2*time.Minute, 15*time.Minute, 0)
+	})
 }

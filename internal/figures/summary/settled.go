@@ -64,6 +64,9 @@ func (c Census) Last() int64 { return c.First + int64(c.Epochs) - 1 }
 // CountsNodes reports whether any epoch counts a node.
 func (c Census) CountsNodes() bool { return c.Missing < c.Epochs }
 
+// HasFounding reports whether the first epoch that is heard of is the fleet's first.
+func (c Census) HasFounding() bool { return c.founding }
+
 // Known returns the fewest nodes that any epoch which is not missing has expected or heard from.
 func (c Census) Known() int { return c.Expected + c.beyond }
 
@@ -158,7 +161,13 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 	if cmp.Or(cmp.Compare(other.Owed, w.Owed), other.Unheard-w.Unheard) < 0 && !hides || standsIn {
 		w.Census, counter = other, sides[1]
 	}
-	w.addDebts(sides[0], func(epoch int64) int { return lacked(epoch, expected[epoch-first]) })
+	w.addDebts(sides[0], func(epoch int64) int {
+		e := expected[epoch-first]
+		if sides[0].Covers(epoch) == nil && attended(0, epoch).counted == 0 { // No row has come yet, which does not show that every node is late.
+			return min(lacked(epoch, e), max(liveOwes(epoch, e), 1))
+		}
+		return lacked(epoch, e)
+	})
 	for slice := range w.slices {
 		s, from := fuller(sides[0].slices[slice].figures, sides[1].slices[slice].figures)
 		if w.slices[slice] = s; s == nil {

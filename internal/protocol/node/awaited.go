@@ -31,6 +31,11 @@ func (n *Node) noteAwaited(t *total.Total) {
 	if former := n.standing.former; former != (ident.ID{}) && epoch <= n.calendar.first+roster.StopEpochs { // That id cannot come back, since this node has its disk.
 		n.members.ForgetStop(former, epoch)
 	}
+	if epoch > n.calendar.first {
+		if until, ok := n.book.EndFormer(); ok {
+			n.forgetFormer(t, s.former, until)
+		}
+	}
 }
 
 // successorAwaitedUntil is awaitedUntil for the next process on this disk, which cannot tell whether this one's stop was heard.

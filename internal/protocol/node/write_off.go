@@ -203,3 +203,19 @@ func (n *Node) forgetEmptied(t *total.Total, forgotten []roster.Member) {
 		}
 	}
 }
+
+// forgetFormer does an operator's part for the name that this node's folder had when it crashed. Nothing more can come of that name
+// once the folder's rows have left, unless it has run elsewhere since.
+func (n *Node) forgetFormer(t *total.Total, id ident.ID, until int64) {
+	n.list(t, roster.Query{Absent: true, Limit: roster.MaxPage}, func(missing roster.List) {
+		at := slices.IndexFunc(missing.Nodes, func(m roster.Member) bool { return id.Range().Has(m.ID) })
+		if at < 0 { // It may have aged out.
+			n.lookUp([]debtor{{id: id}}, func(found []debtor) {
+				n.writeOff(slices.DeleteFunc(found, func(d debtor) bool { return d.ran > until }), t.Epoch)
+			})
+		} else if m := missing.Nodes[at]; m.State == roster.Silent && n.lastSeen(m) <= until {
+			n.forgetNode(m, t.Epoch)
+			n.forgetEmptied(t, missing.Nodes[at:at+1])
+		}
+	})
+}

@@ -260,6 +260,7 @@ func (b *Book) recallAttendance(cfg Config) {
 	for _, r := range b.rebuilt {
 		keys = append(keys, r.Key)
 	}
+	b.recallFormer(keys, cfg.Epochs)
 	_, state, _ := b.log.ReadSnapshot(attendanceStream) // The reader fails too.
 	r := wire.NewReader(state)
 	vacant, length, redo, uncovered, waiting := ident.ReadRanges(r), r.Varint(), r.Varint(), r.Varint(), r.Varint()

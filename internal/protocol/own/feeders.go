@@ -58,9 +58,9 @@ func (e *ForgottenError) Error() string {
 }
 
 type feeders struct {
-	// isInPlace is set if the log was written on this machine.
-	isInPlace bool
-	byID      map[string]*feeder
+	// isInPlace is set if the log was written on this machine, and hasStopped if its last process, of any name, stopped cleanly.
+	isInPlace, hasStopped bool
+	byID                  map[string]*feeder
 	// retired are those that have made room, by the hashes of their ids. Any other may have had writes taken up to the epoch lostIn.
 	retired map[uint64]retiree
 	lostIn  int64

@@ -2,7 +2,9 @@ package own
 
 import (
 	"slices"
+	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/settle"
@@ -27,6 +29,30 @@ type move struct {
 // Former returns the id of the log's last process, if this one has taken its place under another name or region.
 func (b *Book) Former() (id ident.ID, ok bool) {
 	return b.namesakes.former, b.feeders.isInPlace && b.namesakes.former != ident.ID{}
+}
+
+// EndFormer reports, once, that the Former id has crashed by some epoch, and that peers have all its rows. It never does if that one awaited another process of its name.
+func (b *Book) EndFormer() (until int64, ok bool) {
+	n := &b.namesakes
+	if _, ok := b.Former(); !ok || n.formerUntil == 0 || len(b.unread)+len(b.rebuilt)+len(b.gapped)+len(b.damaged) > 0 {
+		return 0, false
+	}
+	for key := range b.untaken {
+		if key.ID == n.former {
+			return 0, false
+		}
+	}
+	until, n.formerUntil = n.formerUntil, 0
+	return until, true
+}
+
+// recallFormer notes how far the rows of the Former id reach, given those of the log.
+func (b *Book) recallFormer(keys []settle.Key, epochs clock.Epochs) {
+	for _, key := range keys {
+		if n := &b.namesakes; key.ID == n.former && n.wasAlone && !b.feeders.hasStopped {
+			n.formerUntil = max(n.formerUntil, epochs.At(time.Duration(key.End())*time.Second))
+		}
+	}
 }
 
 // markMove comes before a write is logged. A process that no feeder and no sender of totals has reached has made nothing out of date.

@@ -51,6 +51,8 @@ type namesakes struct {
 	hasEarlier, explained bool
 	// isVouched is set once it has heeded Earlier.IsVouched.
 	isVouched bool
+	// coveredFrom is the first epoch in which it has covered the ids around them, or zero.
+	coveredFrom int64
 	// from is the epoch from which the next look reads rows.
 	from int64
 	// Another process was suspected at since. Looks go on until one after until has a majority's answer. The next is due at lookAt.
@@ -64,6 +66,9 @@ type namesakes struct {
 	followsOn bool
 	// former is the id of the folder's last process, if that was another.
 	former ident.ID
+	// wasAlone is set if that process awaited no other. If it has crashed too, formerUntil is an epoch by which, until EndFormer has told that.
+	wasAlone    bool
+	formerUntil int64
 }
 
 // namesake is a disk that is awaited. The disk zero is that of a process which only the roster has seen.
@@ -86,9 +91,11 @@ func (b *Book) recallTenure() {
 	for i := 0; i < len(n.others) && r.Len() > 0; i++ {
 		n.others[i].ephemeral = r.Bool()
 	}
+	wasAlone := r.Err() == nil && n.others == nil && n.unasked == 0
 	if r.Err() != nil || !b.feeders.sound {
 		*n = namesakes{}
 	}
+	n.wasAlone = wasAlone
 }
 
 func (b *Book) beginTenure() {
@@ -279,8 +286,10 @@ func (b *Book) review(rows []settle.Row) {
 	}
 	for i, t := range tenures {
 		later := tenures[i+1:]
-		switch {
-		case t.Disk == 0 || t.Disk == n.own.Disk || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Disk == t.Disk }):
+		if t.Disk == 0 || t.Disk == n.own.Disk || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Disk == t.Disk }) {
+			continue
+		}
+		switch b.coverAround(t); {
 		case isGivenUp(bodies, t):
 			b.waive(t.Disk, t.Last)
 		case t.Ended || n.lived.had(t.Disk, t.Last) || t.Seat != 0 && (t.Seat == n.own.Seat || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Seat == t.Seat })):
@@ -310,6 +319,15 @@ func (b *Book) review(rows []settle.Row) {
 		b.await(0, n.ran, b.host.Ephemeral)
 	}
 	b.saveTenure()
+}
+
+// coverAround covers the vacant ids since a process of another disk crashed, which may have been the only node to speak for them.
+// Its neighbours do that if it stays silent, but this process may have ended the silence first. Its own id stays owed.
+func (b *Book) coverAround(t body.Tenure) {
+	n, began := &b.namesakes, b.check.firstEpoch
+	if first := max(t.Last-newsTakes, began-b.epochsIn(lagsBy)); (!t.Ended || t.Last < n.ran) && first < cmp.Or(n.coveredFrom, began) {
+		n.coveredFrom, b.attendance.uncovered = first, earliest(b.attendance.uncovered, first)
+	}
 }
 
 // disownEpochsAfter is for a process that has crashed on another disk. If it ran after this log's end, the log is wrong to say

@@ -114,7 +114,7 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 	isInPlace := t.seat != 0 && t.seat == cfg.Seat || t.machine != 0 && t.machine == cfg.Machine // No clone of the disk is.
 	hasSeat, hasMoved := isInPlace && !cfg.IsCopy, t.hasMoved(ident.Of(cfg.Region, cfg.Name))
 	t.crashed, t.isAnothers = !stopped && t.sound, !hasSeat && (name != cfg.Name || hasMoved)
-	t.isInPlace = isInPlace
+	t.isInPlace, t.hasStopped = isInPlace, stopped
 	if hasMoved && t.move.from == (ident.ID{}) {
 		t.move.from, t.move.isHeir = t.node, isInPlace
 	}

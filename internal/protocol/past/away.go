@@ -73,7 +73,7 @@ func (p *Reader) AllowForTheAway(windows []Figures, l *Lapses, done func()) {
 	if l == nil || l.before != from {
 		l = p.ReadLapses(windows[0].span())
 	}
-	l.then = func() {
+	await := func() {
 		still := l.still
 		for i := range windows {
 			w := &windows[i].Window
@@ -89,9 +89,11 @@ func (p *Reader) AllowForTheAway(windows []Figures, l *Lapses, done func()) {
 		}
 		done()
 	}
-	if l.isRead {
-		l.then()
-	}
+	p.allowForTheFounding(windows, func() {
+		if l.then = await; l.isRead {
+			await()
+		}
+	})
 }
 
 // readLapses gives done the debts of some minutes that keep later ones open.

@@ -27,8 +27,9 @@ const settlesIn, settleFor = time.Minute, 2*time.Minute - 500*time.Millisecond
 
 // isClosed reports whether the rows of a settled part show that nothing more is due. A debt ends once it is too old to be paid.
 // But stand-ins for keepers that are out of reach lack rows in just the same way, so age says nothing of theirs.
-func (s sheet) isClosed(known surroundings) bool {
-	isPaid := s.proof.Lacks == 0 && s.fleet.Owed == 0 && s.fleet.Unheard == 0
+// So many of its epochs are taken to lie before the fleet's first.
+func (s sheet) isClosed(known surroundings, unborn int) bool {
+	isPaid := s.proof.Lacks == 0 && s.fleet.Owed == 0 && s.fleet.Unheard == unborn
 	return s.proof.Matched && (isPaid && (known.isWithMost && !s.oneSided || known.old) || known.old && known.reachesKeepers)
 }
 

@@ -279,6 +279,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	var debts *summary.Debts
 	var amended int64
 	regions, names, open := map[uint32][]*summary.Window{}, map[uint32]string{}, ask.rising
+	isUnheard := !open
 	for _, c := range pieces {
 		s, err := c.sheet(ask)
 		if err != nil {
@@ -297,7 +298,8 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 			debts = debts.Union(s.fleet.Debts)
 		}
 		f.lostEpochs, f.lostRows = f.lostEpochs || c.live.lostEpochs, f.lostRows || s.proof.Lost > 0
-		fleets, open = append(fleets, s.fleet), open || c.open || c.settled && !s.isClosed(known) || !c.settled && s.fleet.Owed > 0
+		fleets, open = append(fleets, s.fleet), open || c.open || c.settled && !s.isClosed(known, 0) || !c.settled && s.fleet.Owed > 0
+		isUnheard = isUnheard && c.settled && !c.open && s.fleet.Unheard == s.fleet.Epochs && s.isClosed(known, s.fleet.Epochs)
 		for id, w := range s.regions {
 			regions[id], names[id] = append(regions[id], w), cmp.Or(names[id], s.names[id], known.names[id])
 		}
@@ -309,7 +311,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	f.Summaries, f.Window = fleet.Summaries(ident.Fleet), Window{
 		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, Partial: fleet.Partial+fleet.Missing > 0,
 		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
-		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open, WrittenOff: fleet.WrittenOff, Amended: amended,
+		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open, isUnheard: open && isUnheard && debts == nil, WrittenOff: fleet.WrittenOff, Amended: amended,
 	}
 	f.StripesDiffer = slices.ContainsFunc(pieces, func(c piece) bool { return c.live.StripesDiffer })
 	f.await(debts, known.old)

@@ -60,6 +60,8 @@ type Window struct {
 	Amended int64
 	// Open is set while a later read may have more.
 	Open bool
+	// isUnheard is set if it is open only since no node has said anything of any of its epochs.
+	isUnheard bool
 	// lapses is set if a node aged out in it, and still owes.
 	lapses bool
 	// Unsettled says why whole minutes were taken from live answers against the reader's wish, if they were.
