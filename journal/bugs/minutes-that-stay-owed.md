@@ -34,6 +34,8 @@ Later checks of real agents found four more. We looked for one rule behind them.
 
 `TestForgettingWhomWindowsNameEndsEveryWait` restarts nodes on any disk, and then forgets whomever windows name. In its first form 19 of 80 seeds failed, and with the first mend 2 of 240. Those had a process that crashed before it made a row, after one that had stopped. With that case too, 1 of 800 failed, in which a start cut a stop short. That one is not traced. As it stands, with loss and pauses, 400 of 400 pass.
 
+**Found on the way.** Five real agents crashed in consecutive epochs, and were forgotten. Their minute said `written_off: 1`. A node counts once if its write-off goes on from one epoch to the next, and each claim went on though its successor had delivered the next epoch. That is now checked within a minute. Across a minute's end, two such nodes can still count as one.
+
 **Not repeated.** Once, after a clean stop and a start on an old disk, one epoch waited for that name, and `forget` gave 409. About 2,000 simulated fleets did not show it. We built a `forget` that also writes off each step of the history that names the node. No test reached that code, so it was dropped.
 
 **Not mended.** With default folders, an agent that takes the name of another on its host gets that one's folder. What its own folder had not delivered stays there, as on any disk that is left behind.

@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/roster"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -95,5 +96,26 @@ func TestForgettingWhomWindowsNameEndsEveryWait(t *testing.T) {
 				t.Errorf("windows still wait for %v", awaited)
 			}
 		})
+	}
+}
+
+// Each lacks only the epoch of its crash, and those follow one another.
+func TestNodesThatAreWrittenOffInTurnAllCount(t *testing.T) {
+	t.Parallel()
+	w := startWriters(t, 0)
+	w.until(w.midway(5))
+	end := w.writeFor(2*time.Minute) + 2*time.Minute
+	w.until(end - time.Minute - w.Open(w.Base()) + 5*time.Second)
+	crashed := span(2, 6)
+	for _, m := range crashed {
+		w.Kill(m)
+		w.writeFor(w.s.Epoch)
+		w.Start(m, scenario.EmptyDisk)
+	}
+	w.writeFor(3 * time.Minute)
+	testtool.Must(t, w.forgetNodes(0, crashed...))
+	w.writeFor(time.Minute)
+	if r, _ := w.read(end, time.Minute); !r.Final || r.Window.WrittenOff != len(crashed) {
+		t.Errorf("the minute has %d written off (final: %v)", r.Window.WrittenOff, r.Final)
 	}
 }

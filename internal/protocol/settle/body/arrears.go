@@ -62,8 +62,10 @@ func (f Figures) arrears(rows []settle.Row) *Body {
 	var debtors []summary.Debtor
 	for node, bodies := range names {
 		debtor, owes := bodies.debtor(node), false
-		for i := range epochs {
+		isOffNext := 1 // Only its claim says so of the next period.
+		for i := range slices.Backward(epochs) {
 			a, sum := bodies.arrearsIn(first+int64(i), node.First()), &epochs[i]
+			a.StaysOff, isOffNext = a.StaysOff*isOffNext, a.WrittenOff
 			sum.Awaited, sum.Lasting, sum.WrittenOff, sum.StaysOff = sum.Awaited+a.Awaited, sum.Lasting+a.Lasting, sum.WrittenOff+a.WrittenOff, sum.StaysOff+a.StaysOff
 			owes, debtor.Lasting = owes || a.Awaited+a.Lasting > 0, debtor.Lasting || a.Lasting > 0
 		}
