@@ -222,12 +222,19 @@ func (r *Roster) Fates() (fates []Fate) {
 		default:
 			f.Kind = StayedAway
 		}
-		// The neighbours of the time have recorded it. If each newcomer did so again, a fleet that churns would multiply its rows.
-		if f.Last+recordedWithin >= h.firstEpoch(&own) {
+		// If each newcomer recorded it again, a fleet that churns would multiply its rows.
+		if f.Last+recordedWithin >= h.firstEpoch(&own) || !h.hasWitness(f, own.key) {
 			fates = append(fates, f)
 		}
 	}
 	return fates
+}
+
+// hasWitness reports whether any node but one has run for long enough after a fate to have recorded it.
+func (b *block) hasWitness(f Fate, but roll.Key) bool {
+	return slices.ContainsFunc(b.entries, func(e entry) bool {
+		return e.key != but && e.counted >= b.closeOf(max(f.Last, b.firstEpoch(&e))+recordedWithin)
+	})
 }
 
 func (b *block) unfinished(e *entry, id ident.ID, last int64) Fate {
