@@ -17,14 +17,17 @@ const MaxNamed, maxAsked = 8, 32
 
 // isAwaited reports whether windows are known to wait for what the node takes now. A majority that has counted it does so
 // for ForgetAfter, whatever it has heard since. Only a process on a lasting disk that has not stopped never ages out of that.
+// But no window waits for an epoch that the node has delivered, and that its clock has gone back to.
 func (n *Node) isAwaited() bool {
-	return n.standing.wasCounted && !n.cfg.Ephemeral || n.now.Wall < n.standing.awaitedUntil || n.contacts.Alone()
+	s := &n.standing
+	return n.calendar.open >= s.awaitedFrom && (s.wasCounted && !n.cfg.Ephemeral || n.now.Wall < s.awaitedUntil) || n.contacts.Alone()
 }
 
 // noteAwaited is told of each majority's total that has this process. The fleet may have shrunk since it stopped waiting for
 // a node, and nodes like that may be most of the fleet that they remember. So one of those needs nearly all of it.
 func (n *Node) noteAwaited(t *total.Total) {
 	s, epoch := &n.standing, t.Epoch
+	s.awaitedFrom = epoch + 1
 	if s.wasCounted = s.wasCounted || !s.wasReleased || total.NearlyAll(t.Counted+t.Idle, t.Expected); s.wasCounted {
 		s.awaitedUntil = n.epochs.Open(epoch) + n.members.SilentFor()
 	}

@@ -28,6 +28,9 @@ func (n *Node) startBook() {
 		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last },
 	})
 	n.standing.wasApart = n.book.WasApart()
+	if last := n.book.LastAttended(); n.epochs.At(n.now.Wall) < last {
+		n.standing.awaitedFrom = last + 1
+	}
 	if id, ok := n.book.Former(); ok {
 		n.standing.former = id
 	}

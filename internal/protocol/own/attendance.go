@@ -313,6 +313,9 @@ func (b *Book) recallAttendance(cfg Config) {
 // Uncovered returns the first epoch whose vacant ids the node has yet to cover, or zero.
 func (b *Book) Uncovered() int64 { return b.attendance.uncovered }
 
+// LastAttended returns the latest epoch whose page covers the node's id.
+func (b *Book) LastAttended() int64 { return b.attendance.accounted.Last() }
+
 // WasApart reports whether the node's last process ended without a majority, or just after it had found one again.
 func (b *Book) WasApart() bool { return b.attendance.wasApart }
 
