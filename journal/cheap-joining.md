@@ -40,9 +40,19 @@ Promise 3 counts a link if either end holds the other. The end that is cut off s
 | Greet slowly, over minutes | Not built. It costs as much in the end, and the promise would not hold meanwhile. |
 | The holder greets its untold contacts in every region that an overdue total lacks nodes of | Built first. It only moved the cost to the first faults: the real day's early epochs took 51 to 160 datagrams. Behind a shared queue, nodes with small totals all greeted at once. |
 | The maker names the missing nodes beside the total | Not built. It would be exact, but a new root lacks the last epoch's rolls. |
-| **The holder greets those most likely to be missing** | Kept. From 2 s after a close, a node with a majority's total greets and searches every untold contact that is probably missing, and four more. |
+| The holder greets those that are probably missing, and four more in an epoch | Shipped for a while, and it narrowed promise 3. With a crash in each of eight other regions, the node behind such a link was left out in 5 fleets of 5. |
+| **The holder greets all that may be missing, 40 a second, the likeliest first** | Kept. The same 5 fleets count the node. |
 
-That narrows promise 3. One node that is cut off is still found, from 2 s on where its own search began at 0.5 s. But while other regions lack nodes too, its holder may guess wrong, until it has told all its contacts. The [limits](../docs/limits.md#where-answers-come-late) say so.
+Guessing saved less than it seemed to. Each contact is greeted once whatever the order, and the first cut of a region had most of them greeted anyway.
+Only a node whose timers and replies are on time greets, so overloaded hosts pay nothing more.
+
+| Real day, seed 1 | Four guesses | All |
+| --- | --- | --- |
+| 1,000 nodes: datagrams; KB | 71.8; 9.59 | 72.2; 9.70 |
+| The same: greetings in the first two epochs with crashes | 10.4 and 11.0 | 17.9 and 18.2 |
+| 624 nodes on dense hosts (`--cost 400us --per-core 156 --batch`): datagrams; first | 30.1; 2.39 s | 30.2; 2.30 s |
+
+What remains is time. A node that knows of its link tries it from 0.5 s after the close. Its holder begins at 2 s, and takes up to 2.5 s more to come to it. That happens once for each link.
 
 ## Tables
 

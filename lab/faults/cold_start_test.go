@@ -149,25 +149,40 @@ func TestACrowdGetsThroughSeedsThatAreShortOfCPU(t *testing.T) {
 	})
 }
 
-// The node has never heard of the holder, which has had no cause to greet it.
-func TestALinkThatOnlyItsFarEndKnowsOfIsFound(t *testing.T) {
-	t.Parallel()
-	s := plan(t, scenario.Options{Nodes: 150, Layout: scenario.Equal, Day: scenario.Lossy})
+// wantAnUnknownLinkFound crashes some machines in epoch 2, and leaves one of lone only a link to one of the holders.
+// It has never heard of that holder, which has had no cause to greet it.
+func wantAnUnknownLinkFound(t *testing.T, s *scenario.Scenario, lone, holders, crashed []int) {
 	met := map[[2]netip.AddrPort]bool{}
 	f := startWith(t, s, sim.Options{Unchecked: true, Tap: func(_ time.Duration, from int, to netip.AddrPort, _ []byte) {
 		met[[2]netip.AddrPort{sim.Address(from), to}] = true
 	}})
 	f.until(f.midway(2))
-	lone := without(f.all, s.Seeds...)[0]
-	at := slices.IndexFunc(f.all, func(m int) bool {
-		return slices.Contains(f.Contacts(m), int32(lone)) && !slices.Contains(f.Contacts(lone), int32(m)) &&
-			!met[[2]netip.AddrPort{sim.Address(m), sim.Address(lone)}] && !slices.Contains(s.Seeds, m)
-	})
-	if at < 0 {
-		t.Fatal("every holder is known")
+	crash(f, crashed)
+	for _, m := range without(lone, s.Seeds...) {
+		for _, holder := range without(holders, s.Seeds...) {
+			if slices.Contains(f.Contacts(holder), int32(m)) && !slices.Contains(f.Contacts(m), int32(holder)) &&
+				!met[[2]netip.AddrPort{sim.Address(holder), sim.Address(m)}] {
+				f.Impair(scenario.LinkFault{From: scenario.Nodes(m), To: scenario.Nodes(without(f.all, m, holder)...), Loss: 1})
+				f.want(2, without(f.all, crashed...), len(f.all)-len(crashed), len(f.all))
+				return
+			}
+		}
 	}
-	f.Impair(scenario.LinkFault{From: scenario.Nodes(lone), To: scenario.Nodes(without(f.all, lone, f.all[at])...), Loss: 1})
-	f.wantWhole(2, f.all)
+	t.Fatal("every holder is known")
+}
+
+func TestALinkThatOnlyItsFarEndKnowsOfIsFound(t *testing.T) {
+	t.Parallel()
+	all := span(0, 150)
+	wantAnUnknownLinkFound(t, plan(t, scenario.Options{Nodes: len(all), Layout: scenario.Equal, Day: scenario.Lossy}), all, all, nil)
+}
+
+// A node crashes in each small region, so a holder's contacts in the large one are the least likely to be missing.
+func TestALinkThatOnlyItsFarEndKnowsOfIsFoundAmongCrashes(t *testing.T) {
+	t.Parallel()
+	s := inRegions(t, lossy, 50, 14, 14, 14, 14, 14, 14, 14, 14)
+	small := span(50, len(s.Nodes))
+	wantAnUnknownLinkFound(t, s, span(0, 50), small, every(14, small))
 }
 
 func TestSeedsOnlyReferACrowdAndAreSparedRestarts(t *testing.T) {

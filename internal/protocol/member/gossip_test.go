@@ -101,7 +101,7 @@ func coldStart(t *testing.T, neighbours int) {
 			if incomplete > 0 {
 				t.Errorf("%d tables are incomplete at the third close", incomplete)
 			}
-			c.oddsOfLack = 1
+			c.oddsOfLack = 0.001
 			c.run(time.Minute)
 			c.sent = 0
 			c.run(45 * time.Second)

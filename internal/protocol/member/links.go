@@ -24,10 +24,8 @@ const (
 	greetTries = 5
 	greetDelay = time.Second
 	// Introduce greets up to introduceBurst contacts every introduceGap, and each again after its timeout.
-	introduceBurst, introduceGap = 16, 100 * time.Millisecond
-	// Of the contacts that are less than likely to be lacking, it begins only maxGuesses in an epoch. A few crashes
-	// in every region would otherwise have the whole fleet greet all its contacts at once.
-	likely, maxGuesses = 0.5, 4
+	// A whole table then takes under 3 s, which leaves time for a revision.
+	introduceBurst, introduceGap = 4, 100 * time.Millisecond
 )
 
 // latest is the peers most lately added, oldest first.
@@ -123,30 +121,36 @@ func (g *Gossip) stepGreetings() time.Duration {
 	return g.greetAt
 }
 
-// Introduce greets the contacts that do not know that this node holds them, by the odds that an answer lacks them.
-// One that is cut off from all else can then find the link. It returns those greeted, and when to call again.
+// Introduce greets every contact that an answer may lack, and that does not know that this node holds it. One that is cut off
+// from all else can then find the link. The likeliest go first. It returns those greeted, and when to call again.
 func (g *Gossip) Introduce(odds func(ident.ID) float64) (greeted []link.Peer, next time.Duration) {
 	if g.now.Mono < g.introduceAt {
 		return nil, g.introduceAt
 	}
-	if g.introduceAt, next = g.now.Mono+introduceGap, clock.Never; g.now.Mono >= g.guessesAt {
-		g.guesses, g.guessesAt = maxGuesses, g.now.Mono+g.link.Epoch()*9/10
+	g.introduceAt, next = g.now.Mono+introduceGap, clock.Never
+	type untold struct {
+		id   ident.ID
+		odds float64
 	}
-	untold := slices.DeleteFunc(slices.Concat(g.home, g.far), func(c Contact) bool {
-		return c.Down || c.greeted || g.spares(c.ID.Region) || odds(c.ID) == 0
-	})
-	slices.SortStableFunc(untold, func(a, b Contact) int { return cmp.Compare(odds(b.ID), odds(a.ID)) })
-	for _, c := range untold {
-		isGuess := c.greetings == 0 && odds(c.ID) < likely
-		if isGuess && g.guesses == 0 {
-			continue
-		}
-		next = g.introduceAt
-		isDue := c.greetings == 0 || g.now.Mono >= c.greetedAt+g.link.Timeout(c.Peer)
-		if held := g.contact(c.ID); isDue && held != nil && len(greeted) < introduceBurst && g.greet(held) {
-			if greeted = append(greeted, c.Peer); isGuess {
-				g.guesses--
+	var due []untold
+	for _, list := range [][]Contact{g.home, g.far} {
+		for i := range list {
+			c := &list[i]
+			if c.Down || c.greeted || g.spares(c.ID.Region) {
+				continue
 			}
+			if lack := odds(c.ID); lack > 0 {
+				// Each has its first try before any has a second, or those that have crashed would hold up the rest.
+				if next = g.introduceAt; c.greetings == 0 || g.now.Mono >= c.greetedAt+g.link.Timeout(c.Peer) {
+					due = append(due, untold{c.ID, lack - float64(c.greetings)})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(due, func(a, b untold) int { return cmp.Compare(b.odds, a.odds) })
+	for _, u := range due {
+		if c := g.contact(u.id); c != nil && len(greeted) < introduceBurst && g.greet(c) {
+			greeted = append(greeted, c.Peer)
 		}
 	}
 	return greeted, next
