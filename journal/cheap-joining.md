@@ -80,6 +80,30 @@ A node's own seed follows from its id, so neighbours share one. Small regions sp
 | 0.25 s twice, then doubling | At 10% loss, healthy nodes reported that no peer answers. |
 | **0.25 s, doubling every second round up to 4 s** | Kept. A reply with another clock or epoch length ends the backing off, or one wrong seed would get a node to blame its own clock. |
 
+## Seeds that are short of CPU
+
+With 1,500 nodes that each take 200 datagrams a second, three seeds could refer all in 6 s. The last joined after 41 s. A trace of the seeds' traffic showed three causes.
+
+- A seed told a crowd by the rate at which it served one. Those that it served first came back for swaps, floors and the other seeds, which lowered that rate. So it never saw a crowd for long.
+- One knock in ten is lost. Its node then tested its address against the same seed, about ten times before a reply got through the queue.
+- At the first close, every node with no parent tried the seeds first.
+
+The figures are the nodes that most answers counted, as a mean of seeds 1 to 8.
+
+| Changes so far | Epoch 1 | Epoch 2 | Whole in epoch 2 |
+| --- | --: | --: | --: |
+| None | 799 | 1,211 | 0 |
+| 16 hellos that have waited together are a crowd | 1,280 | 1,256 | 1 |
+| The first knock that is missed in a crowd begins no test | 1,375 | 1,394 | 0 |
+| A node that was referred spares the seeds its searches for 20 s | 1,421 | 1,451 | 3 |
+| **The same with 32 hellos**, on seeds 1 to 6 | 1,215 | 1,347 | 0 |
+
+We kept 32, so that a seed's stall does not make a crowd of a few dozen agents. Asking one's own seed later, and greeting nobody for 40 s, gained nothing on three seeds each.
+
+We had blamed the fuller swaps of 472b400e, since one fleet fell from 1,372 to 837 with them. But fleets that differ only in their seed counted from 581 to 1,475, and one byte more in a welcome moved another from 1,417 to 1,497. One fleet says little.
+
+Joining is no longer what epoch 2 waits for. The first totals count a few dozen nodes, so the lot knows no regions' sizes and there are no gateways. The root is then sent over 200 offers a second for ten seconds. The one node of a tiny region is everyone's contact, and is sent as many searches.
+
 ## At scale, and on real agents
 
 `go test ./lab/faults -run - -bench Joining -cold-nodes 200000` starts the nodes within a second, at 100 µs an event with 78 to a core, seeds included. They sent 33 datagrams in the first epoch, of which 10 were hellos, and 89 in the second. The first answer counted 166,723. The run was stopped there, after 3.5 hours of CPU, so it does not show when the fleet is whole.

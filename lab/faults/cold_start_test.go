@@ -142,10 +142,16 @@ func TestACrowdGetsThroughSeedsThatDropMostHellos(t *testing.T) {
 func TestACrowdGetsThroughSeedsThatAreShortOfCPU(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A crowd that starts on slow hosts can miss its first answers", `epoch 2: #\d+ ends on 1[1-4]\d\d of`, func(t *testing.T) {
-		s := plan(t, scenario.Options{Nodes: 1500, Day: scenario.Lossy, CPU: scenario.CPU{Cost: 5 * ms, PerCore: 1, FromStart: true, Batch: true}})
-		f := startWith(t, s, sim.Options{Unchecked: true, NoContacts: true, Cores: 2})
-		f.wantWhole(2, f.all)
+	known.Bug(t, "A crowd that starts on slow hosts can miss its first answers", `epoch 2: #\d+ (ends on|says \w+,) 1[2-4]\d\d of`, func(t *testing.T) {
+		for seed := range uint64(4) { // A few fleets are whole.
+			s := plan(t, scenario.Options{Nodes: 1500, Seed: seed, Day: scenario.Lossy, CPU: scenario.CPU{Cost: 5 * ms, PerCore: 1, FromStart: true, Batch: true}})
+			f := startWith(t, s, sim.Options{Unchecked: true, NoContacts: true, Cores: 2})
+			f.until(f.Close(2))
+			if waiting := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return len(f.Contacts(m)) > 0 }); len(waiting) > 0 {
+				known.Errorf(t, "%d nodes have not joined when epoch 2 closes", len(waiting))
+			}
+			f.wantWhole(2, f.all)
+		}
 	})
 }
 

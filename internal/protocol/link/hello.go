@@ -53,6 +53,8 @@ const (
 	hosts
 	// joins asks for referrals.
 	joins
+	// crowded marks a welcome whose knock has referrals.
+	crowded
 )
 
 // Hello asks whoever is at an address to identify itself. With toSource the reply goes to where the datagram
@@ -99,7 +101,7 @@ func (e *Endpoint) hello(to Addr, m handshake) {
 func (e *Endpoint) sendHandshake(to Addr, h header, kind Kind, m handshake) {
 	h.from, h.abroad, h.limit, h.newcomer = e.sender(), true, e.sizer.limit, e.Newcomer
 	b := binary.BigEndian.AppendUint32(nil, uint32(e.epoch.Milliseconds()))
-	b = binary.BigEndian.AppendUint32(wire.AppendInt(b, m.flags&(atSource|tested|quiet|joins)|int(bitIf(e.mayHost(), hosts))), m.boot)
+	b = binary.BigEndian.AppendUint32(wire.AppendInt(b, m.flags&(atSource|tested|quiet|joins|crowded)|int(bitIf(e.mayHost(), hosts))), m.boot)
 	b = m.asked.Append(binary.AppendVarint(b, m.sent.Microseconds()))
 	b = wire.AppendBool(b, e.Vouched)
 	if m.flags&tested != 0 {
@@ -188,7 +190,7 @@ func (e *Endpoint) answerHello(source Addr, h header, m handshake) {
 		m.flags &= quiet | joins // this node cannot judge
 	case m.flags&tested != 0:
 		e.sendHandshake(m.claim, reply, kindKnock, m)
-		m.referrals = nil // Only the knock is taken for a reply.
+		m.flags, m.referrals = m.flags|int(bitIf(len(m.referrals) > 0, crowded)), nil // Only the knock is taken for a reply.
 	case m.flags&atSource == 0 && from.Reachable() && !e.ways.lacks(from):
 		to = from
 	}

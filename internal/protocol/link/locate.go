@@ -34,6 +34,8 @@ type locator struct {
 	proven bool
 	knocks recent[Addr, time.Duration]
 	misses int
+	// sparedSeed is set once a seed's knock has been missed in a crowd. The first begins no trial: as a rule it was lost, and the node asks again anyway.
+	sparedSeed bool
 	// found is the best other address at which a knock has come.
 	found Addr
 	// witness is the peer that a trial asks. Its next round is at roundAt, unless it has no rounds left.
@@ -145,6 +147,9 @@ func (e *Endpoint) missed(m handshake, from Peer) {
 	knockedAt, knocked := l.knocks.get(m.asked)
 	switch {
 	case m.claim != e.self.Addr || knocked && m.sent <= knockedAt || l.rest > 0 && e.now.Mono < l.restUntil:
+		return
+	case m.flags&crowded != 0 && !l.sparedSeed:
+		l.sparedSeed = true
 		return
 	case m.asked == l.witness:
 	case l.rounds > 0:

@@ -16,6 +16,8 @@ const (
 	// A crowd is over crowdSize nodes that join through one peer, or over crowdRate of them a second.
 	crowdSize, crowdRate = 192, 20
 	joinGap              = time.Second / crowdRate
+	// So are crowdBatch nodes whose hellos have waited together. A seed that is short of CPU never serves enough to tell by their rate.
+	crowdBatch = 32
 	// A crowd's last nodes come late, since they have backed off. So it is remembered for up to crowdLasts.
 	crowdLasts = 20 * time.Second
 	// maxClusters bounds a seed's memory of a crowd to about 10 MB.
@@ -31,6 +33,9 @@ type joiners struct {
 	servedAt time.Duration
 	// last has the latest to come from each cluster.
 	last map[uint64]Contact
+	// batch has those that came at batchAt, up to crowdBatch.
+	batch   []ident.ID
+	batchAt time.Duration
 }
 
 // refer is link.Endpoint's Refer. It returns nothing unless the node is one of a crowd.
@@ -56,6 +61,9 @@ func (c *joiners) add(joiner Contact, isReachable bool) (earlier []Contact) {
 		c.last = map[uint64]Contact{}
 	}
 	c.servedAt = min(max(c.servedAt, joiner.Seen)+joinGap, joiner.Seen+crowdLasts)
+	if c.fillsBatch(joiner) {
+		c.servedAt = joiner.Seen + crowdLasts
+	}
 	id := uint64(joiner.ID.Region)<<32 | joiner.ID.Node>>32
 	for _, depth := range crowdDepths {
 		cluster := ident.Mix(id>>(64-depth), uint64(depth), 0)
@@ -70,11 +78,22 @@ func (c *joiners) add(joiner Contact, isReachable bool) (earlier []Contact) {
 	return earlier
 }
 
+// fillsBatch reports whether a node is one of crowdBatch or more whose hellos are taken at once.
+func (c *joiners) fillsBatch(joiner Contact) bool {
+	if joiner.Seen != c.batchAt {
+		c.batch, c.batchAt = c.batch[:0], joiner.Seen
+	}
+	if len(c.batch) < crowdBatch && !slices.Contains(c.batch, joiner.ID) {
+		c.batch = append(c.batch, joiner.ID)
+	}
+	return len(c.batch) == crowdBatch
+}
+
 func (c *joiners) isCrowd(now time.Duration) bool { return c.servedAt > now+crowdSize*joinGap }
 
 // tidy forgets a crowd that has gone.
 func (c *joiners) tidy(now time.Duration) {
 	if now > c.servedAt {
-		c.last = nil
+		c.last, c.batch = nil, nil
 	}
 }

@@ -225,7 +225,7 @@ func (j *Joiner) takeReferrals(w link.Welcome) {
 	}
 	if len(peers) > 0 && !j.connected() && !j.IsJoining() {
 		j.referred, j.referrals, j.waited, j.rounds = true, j.referrals+1, j.rounds, 0
-		j.ownAt = j.now.Mono + j.joinGap(j.waited-1)
+		j.ownAt, j.seedsBusyUntil = j.now.Mono+j.joinGap(j.waited-1), j.now.Mono+crowdLasts
 		j.next = j.now.Mono + patience
 		j.join(slices.MinFunc(peers, func(a, b Contact) int { return nearer(j.self, a.ID, b.ID) }).Peer)
 	}

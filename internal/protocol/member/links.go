@@ -200,8 +200,13 @@ func (g *Gossip) exchanged(with link.Peer) {
 	}
 }
 
-// Seeds returns those that have replied.
-func (t *Table) Seeds() []link.Peer { return t.knownSeeds }
+// Seeds returns those that have replied, unless they are busy with a crowd.
+func (t *Table) Seeds() []link.Peer {
+	if t.now.Mono < t.seedsBusyUntil {
+		return nil
+	}
+	return t.knownSeeds
+}
 
-// SeekSeeds has the seeds that never replied asked again. They may have started later than this node.
-func (t *Table) SeekSeeds() { t.seekSeeds = true }
+// SeekSeeds has the seeds that never replied asked again, unless they are busy with a crowd. They may have started later than this node.
+func (t *Table) SeekSeeds() { t.seekSeeds = t.now.Mono >= t.seedsBusyUntil }

@@ -66,6 +66,8 @@ type Table struct {
 	joinedBy time.Duration
 	// seekSeeds is set until the joiner has acted on SeekSeeds.
 	seekSeeds bool
+	// seedsBusyUntil is when the rest of the crowd that the node was referred in should have joined.
+	seedsBusyUntil time.Duration
 	// Size returns how many nodes a region and the fleet are believed to have.
 	Size func(region uint32) (nodes, fleet int)
 	// heardHome is when a peer in the node's region was last heard. A node that needs relays while it
