@@ -139,6 +139,7 @@ These decisions shape the rest.
 | --- | --- |
 | [simulator](simulator.md), [real-processes](real-processes.md) | How is a large fleet run on one machine? |
 | [checker](checker.md), [latecomers-in-the-lab](latecomers-in-the-lab.md) | Whom does an answer count, and how is its wait measured? |
+| [checking-excuses](checking-excuses.md) | When may an answer lack newcomers, or a window count a node as written off? |
 | [scripted-faults](scripted-faults.md) | What do random schedules miss? |
 | [keyed-loss](keyed-loss.md) | How can a change add datagrams without redrawing every loss, and what do pinned seeds guard? |
 | [quick-tests](quick-tests.md) | Which tests run in five minutes, and why is there one launcher? |

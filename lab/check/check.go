@@ -98,6 +98,8 @@ type checker struct {
 	departures []int64
 	// everCounted has the nodes that some answer of an epoch checked so far has counted.
 	everCounted map[ident.ID]bool
+	// joined has when each process first gave a converged answer that counts it, in the epochs checked so far.
+	joined map[int]time.Duration
 	// coversOf has the covers of each epoch checked so far.
 	coversOf map[int64]map[Cover]set
 }
@@ -110,6 +112,7 @@ func newChecker(rec *Record) *checker {
 		rec: rec, s: rec.Scenario,
 		namesakes: map[ident.ID][]int{}, steps: map[int][]scenario.Event{},
 		byEpoch: map[int64][]place{}, agreed: map[int64]int{}, everCounted: map[ident.ID]bool{}, coversOf: map[int64]map[Cover]set{},
+		joined: map[int]time.Duration{},
 	}
 	for i, p := range rec.Processes {
 		id := ident.Of(c.s.RegionName(p.Node), c.s.Nodes[p.Node].Name)
@@ -181,7 +184,7 @@ type verdict struct {
 	seen time.Duration
 }
 
-func (c *checker) check(epoch int64) *EpochReport {
+func (c *checker) newEpochCheck(epoch int64) *epochCheck {
 	calendar := c.s.Calendar()
 	e := &epochCheck{
 		checker: c, epoch: epoch,
@@ -200,6 +203,11 @@ func (c *checker) check(epoch int64) *EpochReport {
 	for _, at := range c.byEpoch[epoch] {
 		e.answers[at.process] = append(e.answers[at.process], c.rec.Processes[at.process].Answers[at.answer])
 	}
+	return e
+}
+
+func (c *checker) check(epoch int64) *EpochReport {
+	e := c.newEpochCheck(epoch)
 	e.report.Answers = len(c.byEpoch[epoch])
 	e.side = e.findSide()
 	e.readings = e.gatherReadings()

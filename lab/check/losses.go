@@ -67,6 +67,11 @@ func hasMoved(s *scenario.Scenario, p *Process) bool {
 	})
 }
 
+// hasOwnDisk reports whether a process was started on what its machine had saved last.
+func hasOwnDisk(s *scenario.Scenario, p *Process) bool {
+	return slices.Contains(s.Events, scenario.Event{At: p.Started, Action: scenario.Start, Node: p.Node, Disk: scenario.SameDisk, DiskOf: p.Node})
+}
+
 // diskSurvives reports whether a process that runs at the end has p's disk.
 func diskSurvives(rec *Record, p *Process) bool {
 	if p.Ended == clock.Never {

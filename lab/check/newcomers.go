@@ -1,19 +1,24 @@
 package check
 
 import (
+	"time"
+
 	"peerstat/internal/base/ident"
 )
 
 // exactNewcomers is the most that the product tells apart. Beyond that it goes by a sample, and may be flagged from a fortieth on.
 const exactNewcomers = 256
 
+// savedWithin is how long after joining a node's saved state must know the fleet.
+const savedWithin = 20 * time.Second
+
 // checkNewcomers demands that no answer is converged if its nodes have heard from over a tenth more than it counts,
-// and that none is partial for that reason unless so many have been running uncounted.
+// and that none is partial for that reason unless so many new ones have been running uncounted.
 func (e *epochCheck) checkNewcomers() {
-	heard, absent := map[*verdict]int{}, map[*verdict]int{}
+	heard, isExcused := map[*verdict]int{}, map[*verdict]bool{}
 	for _, v := range e.distinct {
 		if v.members != nil {
-			heard[v], absent[v] = e.uncounted(v.members)
+			heard[v] = e.heardUncounted(v.members)
 		}
 	}
 	for i, answers := range e.answers {
@@ -22,18 +27,22 @@ func (e *epochCheck) checkNewcomers() {
 			if v == nil || v.members == nil {
 				continue
 			}
-			counted, most, share := a.Figures.Counted, a.Figures.Counted/10, 10
+			counted, most := a.Figures.Counted, a.Figures.Counted/10
 			if a.Expected > counted {
 				most = counted / 9 // They may be among the expected.
 			}
 			if a.Status == Converged && heard[v] > most {
 				e.fail(Expectation, "%s says %q with %d counted of %d, though those have heard from %d more", e.name(i), a.Status, counted, a.Expected, heard[v])
 			}
-			if e.identities > exactNewcomers {
-				share = 40
+			if _, ok := e.joined[i]; !ok && a.Status == Converged && v.members.has(i) {
+				e.joined[i] = a.At
 			}
-			if a.LacksNewcomers && share*absent[v] <= counted {
-				e.fail(Expectation, "%s says that %d counted lack many new nodes, though only %d others have lately run", e.name(i), counted, absent[v])
+			if !a.LacksNewcomers || isExcused[v] {
+				continue
+			}
+			all, absent := e.newcomers(v.members)
+			if isExcused[v] = 10*absent > counted || all > exactNewcomers && 40*absent > counted; !isExcused[v] {
+				e.fail(Expectation, "%s says that %d counted lack many new nodes, though only %d new ones have lately run", e.name(i), counted, absent)
 			}
 		}
 	}
@@ -44,9 +53,8 @@ func (e *epochCheck) checkNewcomers() {
 	}
 }
 
-// uncounted returns how many nodes, which no answer has counted yet, the members have heard while the epoch was open.
-// It also returns how many nodes beside the members have run in that epoch or the one before.
-func (e *epochCheck) uncounted(members set) (heard, running int) {
+// heardUncounted returns how many nodes, which no answer has counted yet, the members have heard while the epoch was open.
+func (e *epochCheck) heardUncounted(members set) int {
 	counted, heardMachines := map[ident.ID]bool{}, map[int32]bool{}
 	for i := range members.all() {
 		p := e.rec.Processes[i]
@@ -57,15 +65,48 @@ func (e *epochCheck) uncounted(members set) (heard, running int) {
 			}
 		}
 	}
-	heardIDs, runningIDs := map[ident.ID]bool{}, map[ident.ID]bool{}
+	heard := map[ident.ID]bool{}
 	for i, p := range e.rec.Processes {
-		id := e.ids[i]
-		if counted[id] || p.Started > e.deadline || p.Ended < e.open-e.s.Epoch-observerSlack {
-			continue
-		}
-		if runningIDs[id] = true; heardMachines[int32(p.Node)] && !e.everCounted[id] {
-			heardIDs[id] = true
+		if id := e.ids[i]; !counted[id] && e.hasLatelyRun(p) && heardMachines[int32(p.Node)] && !e.everCounted[id] {
+			heard[id] = true
 		}
 	}
-	return len(heardIDs), len(runningIDs)
+	return len(heard)
+}
+
+// lately returns when the epoch before this one opened. A node that has been heard since then may make an answer partial.
+func (e *epochCheck) lately() time.Duration { return e.open - e.s.Epoch - observerSlack }
+
+func (e *epochCheck) hasLatelyRun(p *Process) bool {
+	return p.Started <= e.deadline && p.Ended >= e.lately()
+}
+
+// newcomers returns how many nodes have lately run without having joined the fleet, and how many of those are not among the members.
+func (e *epochCheck) newcomers(members set) (all, absent int) {
+	ids := map[ident.ID]bool{}
+	for i, p := range e.rec.Processes {
+		if at, ok := e.joined[i]; e.hasLatelyRun(p) && (!ok || at >= e.lately()) && !e.recallsFleet(i) {
+			ids[e.ids[i]] = true
+		}
+	}
+	all = len(ids)
+	for i := range members.all() {
+		delete(ids, e.ids[i])
+	}
+	return all, len(ids)
+}
+
+// recallsFleet reports whether a process started on the saved state of one that had joined.
+func (e *epochCheck) recallsFleet(process int) bool {
+	p, before := e.rec.Processes[process], -1
+	for _, i := range e.namesakes[e.ids[process]] {
+		if other := e.rec.Processes[i]; other.Node == p.Node && other.Started < p.Started {
+			before = i
+		}
+	}
+	if before < 0 || !hasOwnDisk(e.s, p) {
+		return false
+	}
+	at, ok := e.joined[before]
+	return ok && at+savedWithin < e.rec.Processes[before].Ended || e.recallsFleet(before)
 }

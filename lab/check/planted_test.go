@@ -268,6 +268,32 @@ func TestAnEmptyLabelledDistributionMustBeFlagged(t *testing.T) {
 	}
 }
 
+func TestOnlyNewNodesExcuseAnAnswerThatLacksNewcomers(t *testing.T) {
+	for name, areNew := range map[string]bool{"new nodes": true, "old nodes": false} {
+		t.Run(name, func(t *testing.T) {
+			f, killed := newFixture(t, 21, false), []int{5, 6}
+			f.Scenario.Epochs = 4
+			f.End, f.epoch = f.Scenario.End(), epoch+3
+			epochs := f.Scenario.Calendar()
+			for _, p := range f.Processes {
+				p.Writes = append(p.Writes, check.Write{For: f.epoch, Epoch: f.epoch, Counted: true})
+			}
+			a := f.answer(epochs.Close(f.epoch)+time.Second, f.figures(f.allBut(killed...)))
+			a.Epoch, a.Final, a.Status, a.LacksNewcomers = f.epoch, false, check.Partial, true
+			f.Processes[0].Answers = append(f.Processes[0].Answers, a)
+			for _, i := range killed {
+				p := f.Processes[i]
+				if p.Ended, p.Killed = epochs.Close(f.epoch)-time.Second, true; areNew {
+					p.Answers = nil
+				}
+			}
+			if found := breaks(f.Record, check.Expectation); found == areNew {
+				t.Errorf("the flag is refused (%v), among %v", found, check.Run(f.Record).Violations)
+			}
+		})
+	}
+}
+
 func TestOnlyASideThatIsStillApartMayLackNewcomers(t *testing.T) {
 	for name, c := range map[string]struct {
 		healsIn int64

@@ -99,13 +99,19 @@ type confirmed struct {
 type settledCheck struct {
 	// The epochCheck only collects violations, under the last epoch of the window at hand.
 	*epochCheck
-	losses losses
+	losses     losses
+	silences   map[Name][]silence
+	deliveries map[uint32][]delivery
+	// readAt is when the window at hand was given.
+	readAt time.Duration
 }
 
 // checkSettled tests every window of a scenario that tests settlement.
 func checkSettled(c *checker) *Report {
-	s, report := settledCheck{&epochCheck{checker: c, report: new(EpochReport)}, findLosses(c.rec)}, &Report{Notes: c.rec.Notes}
-	finals, due := map[span]Window{}, 0
+	s := settledCheck{
+		epochCheck: &epochCheck{checker: c, report: new(EpochReport)}, losses: findLosses(c.rec), silences: findSilences(c), deliveries: findDeliveries(c.rec),
+	}
+	report, finals, due := &Report{Notes: c.rec.Notes}, map[span]Window{}, 0
 	type read struct {
 		*Audit
 		process int
@@ -119,6 +125,7 @@ func checkSettled(c *checker) *Report {
 	slices.SortStableFunc(reads, func(a, b read) int { return int(a.Done - b.Done) })
 	for _, a := range reads {
 		who, healed := s.name(a.process), a.At >= c.s.Settlement.Calm+scenario.HealFor
+		s.readAt = a.Done
 		for _, w := range a.Windows {
 			s.epoch, report.Answers = w.Last, report.Answers+1
 			s.checkWindow(who, w, a.Minutes, healed)

@@ -87,44 +87,88 @@ func TestPlantedFaultsInWindowsAreFound(t *testing.T) {
 	}
 }
 
-// Node 4 vanishes in the third minute and is written off. A cut of node 2 excuses only its own writes, and only if it is near and long.
+// vanishing runs five ephemeral nodes that age out in 30 s. Node 4 vanishes, and node 2 is cut off for a time.
+// It returns the record and the minutes of a read from before the time for healing.
+func vanishing(t *testing.T, at time.Duration, cut scenario.Span, cpu scenario.CPU, more ...scenario.Event) (*check.Record, []check.Window) {
+	s, err := scenario.New(scenario.Options{Seed: 1, Nodes: 5, Sites: 1, Epochs: 42, CPU: cpu})
+	testtool.Must(t, err)
+	s.Add(append(more, scenario.Event{At: at, Action: scenario.Kill, Node: 4})...)
+	s.Links = append(s.Links, scenario.Cut(scenario.Nodes(2), cut))
+	s.Settlement = &scenario.Settlement{
+		Every: 2 * time.Second, Calm: 5 * time.Minute, ForgetAfter: 30 * time.Second, Ephemeral: true,
+	}
+	for _, at := range []time.Duration{400 * time.Second, 430 * time.Second} { // Only the second is after the time for healing.
+		s.Settlement.Audits = append(s.Settlement.Audits, scenario.Audit{At: at, Window: time.Hour, Ago: time.Minute, Minutes: true, Steps: true})
+	}
+	rec, err := sim.Run(t.Context(), s, sim.Options{Engine: rollcall.New})
+	testtool.Must(t, err)
+	if violations := check.Run(rec).Violations; len(violations) > 0 {
+		t.Fatalf("the sound run has %v", violations)
+	}
+	return rec, rec.Processes[0].Audits[0].Windows
+}
+
+// Node 4 is written off in the third minute. A fault excuses another node's writes only if it has made that node age out too.
 func TestAWriteOffExcusesNoNodeThatWasInReach(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		cut, lasts time.Duration
+		cpu        scenario.CPU
 		lacking    string
 	}{
-		"a node that was cut off long before": {41 * time.Second, 12 * time.Second, "2.1"},
-		"a node that was cut off briefly":     {127 * time.Second, 2 * time.Second, "2.1"},
-		"another, long after the cut":         {41 * time.Second, 2 * time.Second, "1.1"},
-		"another, in the minute of the cut":   {127 * time.Second, 12 * time.Second, "1.1"},
+		"a node that was cut off long before":   {cut: 41 * time.Second, lasts: 12 * time.Second, lacking: "2.1"},
+		"a node that was cut off briefly":       {cut: 127 * time.Second, lasts: 2 * time.Second, lacking: "2.1"},
+		"a node that was cut off for an epoch":  {cut: 127 * time.Second, lasts: 12 * time.Second, lacking: "2.1"},
+		"another, long after the cut":           {cut: 41 * time.Second, lasts: 2 * time.Second, lacking: "1.1"},
+		"another, in the minute of the cut":     {cut: 127 * time.Second, lasts: 12 * time.Second, lacking: "1.1"},
+		"another, after the hosts have starved": {cut: 127 * time.Second, lasts: 2 * time.Second, lacking: "1.1", cpu: scenario.CPU{Cost: time.Millisecond, PerCore: 5}},
 	} {
-		s, err := scenario.New(scenario.Options{Seed: 1, Nodes: 5, Sites: 1, Epochs: 42})
-		testtool.Must(t, err)
-		s.Add(scenario.Event{At: 125 * time.Second, Action: scenario.Kill, Node: 4})
-		s.Links = append(s.Links, scenario.Cut(scenario.Nodes(2), scenario.Span{From: c.cut, To: c.cut + c.lasts}))
-		s.Settlement = &scenario.Settlement{
-			Every: 2 * time.Second, Calm: 5 * time.Minute, ForgetAfter: 30 * time.Second, Ephemeral: true,
-		}
-		for _, at := range []time.Duration{400 * time.Second, 430 * time.Second} { // Only the second is after the time for healing.
-			s.Settlement.Audits = append(s.Settlement.Audits, scenario.Audit{At: at, Window: time.Hour, Ago: time.Minute, Minutes: true, Steps: true})
-		}
-		rec, err := sim.Run(t.Context(), s, sim.Options{Engine: rollcall.New})
-		testtool.Must(t, err)
-		windows := rec.Processes[0].Audits[0].Windows
+		rec, windows := vanishing(t, 125*time.Second, scenario.Span{From: c.cut, To: c.cut + c.lasts}, c.cpu)
 		at := slices.IndexFunc(windows, func(w check.Window) bool { return w.Final && w.WrittenOff == 1 && w.ByProcess[c.lacking] > 0 })
-		if at < 0 || len(check.Run(rec).Violations) > 0 {
-			t.Fatalf("%s: the sound run has %v in %+v", name, check.Run(rec).Violations, windows)
+		if at < 0 {
+			t.Fatalf("%s: the sound run has %+v", name, windows)
 		}
 		w := &windows[at]
-		w.Writes -= w.ByProcess[c.lacking]
+		if w.WrittenOff = 2; !breaks(rec, check.WriteOffs) {
+			t.Errorf("%s: two write-offs pass", name)
+		}
+		w.Writes, w.WrittenOff = w.Writes-w.ByProcess[c.lacking], 1
 		if delete(w.ByProcess, c.lacking); !breaks(rec, check.ShortShows) {
 			t.Errorf("%s: its lost writes are not found", name)
 		}
-		if w.WrittenOff = 3; !breaks(rec, check.WriteOffs) {
-			t.Errorf("%s: three write-offs pass", name)
+	}
+}
+
+// Node 4 vanishes as the third minute ends, and ages out in the fourth.
+func TestANodeIsWrittenOffInJustTheMinutesThatItOwes(t *testing.T) {
+	t.Parallel()
+	rec, windows := vanishing(t, 165*time.Second, scenario.Span{From: 161 * time.Second, To: 162 * time.Second}, scenario.CPU{})
+	wantJustTheseWriteOffs(t, rec, windows, map[int]int{1: 0, 2: 1, 3: 1})
+}
+
+// wantJustTheseWriteOffs demands that the checker refuses any other count for some minutes.
+func wantJustTheseWriteOffs(t *testing.T, rec *check.Record, windows []check.Window, byMinute map[int]int) {
+	t.Helper()
+	for minute, want := range byMinute {
+		w := &windows[minute]
+		if !w.Final || w.WrittenOff != want {
+			t.Fatalf("minute %d of the sound run is %+v", minute, w)
+		}
+		for _, w.WrittenOff = range []int{1 - want, 2, want} {
+			if breaks(rec, check.WriteOffs) == (w.WrittenOff == want) {
+				t.Errorf("minute %d, which has %d written off, is misjudged with %d", minute, want, w.WrittenOff)
+			}
 		}
 	}
+}
+
+// Node 4 vanishes in the third minute, and its name is back at once. Pauses leave only the rows that others have stored to tell what it delivered.
+func TestAReplacedNodeIsWrittenOffInJustTheMinuteThatItDidNotDeliver(t *testing.T) {
+	t.Parallel()
+	rec, _ := vanishing(t, 135*time.Second, scenario.Span{From: 131 * time.Second, To: 132 * time.Second}, scenario.CPU{},
+		scenario.Event{At: 81 * time.Second, Action: scenario.Pause, Node: 1}, scenario.Event{At: 82 * time.Second, Action: scenario.Resume, Node: 1},
+		scenario.Event{At: 137 * time.Second, Action: scenario.Start, Node: 4, Disk: scenario.EmptyDisk, DiskOf: 4})
+	wantJustTheseWriteOffs(t, rec, rec.Processes[0].Audits[1].Windows, map[int]int{1: 0, 2: 1})
 }
 
 func TestOnlyWritesWithNoCopyAreExcused(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 // Name is that of a node, or with no Node that of a whole region.
 type Name struct{ Region, Node string }
 
-func (s settledCheck) nameOf(p *Process) Name {
-	return Name{s.s.RegionName(p.Node), s.s.Nodes[p.Node].Name}
+func (c *checker) nameOf(p *Process) Name {
+	return Name{c.s.RegionName(p.Node), c.s.Nodes[p.Node].Name}
 }
 
 // hasLeftFleet reports whether a process was told to leave, and a majority must have learnt of that.
@@ -79,10 +79,42 @@ func (s settledCheck) faultsOutlastAgeing(p *Process, w Window) bool {
 	return lasts >= after
 }
 
+// hasAgedOut reports whether the live answers had lacked a process's node for long enough by the time of the read, and not only before a window.
+func (s settledCheck) hasAgedOut(p *Process, w Window) bool {
+	return slices.ContainsFunc(s.silences[s.nameOf(p)], func(in silence) bool {
+		return s.s.Calendar().Close(in.aged) <= s.readAt && in.last >= w.First-1
+	})
+}
+
+// wasReplaced reports whether an ephemeral process's name had passed to another disk by the time of the read. Live answers then count the name.
+// A successor on its machine knows that it has ended. For any other it ages by the clock, from its last row.
+func (s settledCheck) wasReplaced(p *Process) bool {
+	plan, lastRow := s.s.Settlement, p.Started
+	if isQuiet(s.rec, p, scenario.Span{From: p.Ended - scenario.HealFor, To: p.Ended}) {
+		lastRow = p.Ended - s.s.Epoch - leavesWithin
+	}
+	return plan.Ephemeral && slices.ContainsFunc(s.rec.Processes, func(next *Process) bool {
+		isSuccessor := s.nameOf(next) == s.nameOf(p) && p.Started < next.Started && next.Started <= s.readAt && !hasOwnDisk(s.s, next)
+		return isSuccessor && (next.Node == p.Node || lastRow <= s.readAt-plan.ForgetAfter)
+	})
+}
+
+// returnsAfter reports whether any process of p's name starts after a time.
+func (s settledCheck) returnsAfter(p *Process, at time.Duration) bool {
+	return slices.ContainsFunc(s.rec.Processes, func(next *Process) bool { return s.nameOf(next) == s.nameOf(p) && next.Started > at })
+}
+
+// hasDelivered reports whether a process outlived a window, and its rows of that must have left it while the fleet was sound.
+func (s settledCheck) hasDelivered(p *Process, w Window) bool {
+	calendar := s.s.Calendar()
+	delivery := scenario.Span{From: calendar.Close(w.First), To: calendar.Close(w.Last) + leavesWithin}
+	return delivery.To < cmp.Or(p.Quitting, p.Ended) && isQuiet(s.rec, p, delivery)
+}
+
 // mayBeWrittenOff reports whether a process may have been given up for some of a window. Once all has healed, it must never have delivered.
 func (s settledCheck) mayBeWrittenOff(p *Process, w Window, healed bool) bool {
 	plan, calendar := s.s.Settlement, s.s.Calendar()
-	if plan.ForgetAfter == 0 || p.Started > calendar.Close(w.Last) {
+	if plan.ForgetAfter == 0 || p.Started > calendar.Close(w.Last) || !s.hasAgedOut(p, w) && !s.wasReplaced(p) || s.hasDelivered(p, w) || healed && s.isKept(p, w) {
 		return false
 	}
 	if !healed && (plan.Ephemeral || p.Ended != clock.Never) && s.wasOutOfReach(p, w) && s.faultsOutlastAgeing(p, w) {
@@ -96,6 +128,11 @@ func (s settledCheck) mayBeWrittenOff(p *Process, w Window, healed bool) bool {
 	undelivered := scenario.Span{From: p.Started, To: max(p.Ended, plan.Calm) + plan.ForgetAfter + scenario.HealFor}
 	if isQuiet(s.rec, p, scenario.Span{From: p.Ended - scenario.HealFor, To: p.Ended}) {
 		undelivered.From = cmp.Or(p.Quitting, p.Ended) - s.s.Epoch - leavesWithin
+	}
+	// On a sound fleet an ephemeral node ages out on time, and is owed nothing after that.
+	ages := scenario.Span{From: p.Ended, To: p.Ended + plan.ForgetAfter + (rejoinsWithin+leastSilence)*s.s.Epoch}
+	if plan.Ephemeral && !s.isDeserted(p) && !s.returnsAfter(p, ages.To) && isQuiet(s.rec, p, ages) {
+		undelivered.To = ages.To
 	}
 	return undelivered.Overlaps(scenario.Span{From: calendar.Open(w.First), To: calendar.Close(w.Last)})
 }
@@ -118,7 +155,11 @@ func (s settledCheck) checkWriteOffs(who string, w Window, healed bool) {
 	for i, p := range s.rec.Processes {
 		// A node that had been counted, and has vanished with its disk, cannot have delivered the epoch in which it did.
 		wasCounted := slices.ContainsFunc(p.Tallies, func(t Tally) bool { return !t.IsUnawaited && t.At > p.Ended-s.s.Epoch })
-		if at := calendar.At(p.Ended); p.Killed && wasCounted && w.First <= at && at <= w.Last && s.isGone(p) {
+		at, awaited := calendar.At(p.Ended), calendar.At(p.Ended)
+		if all := s.silences[s.nameOf(p)]; len(all) > 0 && s.namesakes[s.ids[i]] == nil {
+			awaited = max(at, all[len(all)-1].aged-1) // Nor can it have delivered those until it aged out.
+		}
+		if p.Killed && wasCounted && w.First <= awaited && at <= w.Last && s.isGone(p) || s.tookWritesAway(p, w) {
 			must[s.nameOf(p)] = true
 		}
 		for j, t := range p.Tallies {

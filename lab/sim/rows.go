@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
+	"peerstat/lab/check"
 )
 
 // rowsSyncedAfter is how long a change to the rows takes to reach the disk. It is twice the agent's delay.
@@ -27,6 +29,20 @@ type replacedRow struct {
 func (f *rowFiles) Put(row settle.Row) {
 	f.note(row.Key)
 	f.Memory.Put(row)
+	f.machine.noteTaken(row)
+}
+
+// noteTaken records how far a process's minute has been delivered to this machine, if nodes may be written off.
+func (m *machine) noteTaken(row settle.Row) {
+	w := m.shard.world
+	if w.s.Settlement == nil || w.s.Settlement.ForgetAfter == 0 || row.Level != settle.Process || row.Slice != 0 || row.Span.Seconds() != 60 {
+		return
+	}
+	if b, err := body.Decode(row.Body); err == nil && b.CountsNodes() {
+		tenure, _ := b.Tenure()
+		first, _ := w.s.Calendar().OfMinutes(row.Start/60, 1)
+		m.life.Taken = append(m.life.Taken, check.Row{Boot: row.Boot, First: first - w.base, Last: tenure.Last - w.base})
+	}
 }
 
 // Delete implements settle.Store.
