@@ -26,9 +26,15 @@ func NextEpoch(length, offset time.Duration) int64 {
 
 func epochNow(length time.Duration) int64 { return time.Now().UnixNano() / int64(length) }
 
-// InEpochs runs step early in each of so many epochs in a row, and returns the last of those. If a step ends after its epoch,
-// the steps begin again from 0. So they must be safe to repeat, and leave results that depend on the epoch to the caller.
+// InEpochs runs step early in each of so many epochs in a row, and returns the last of those. If a stall of the test's own
+// process makes a step end after its epoch, the steps begin again from 0. So they must be safe to repeat, and leave results that depend
+// on the epoch to the caller. A step that is so slow for any other reason, such as an agent that holds a write, fails the test.
 func InEpochs(t testing.TB, length time.Duration, count int, step func(i int, epoch int64)) (last int64) {
+	t.Helper()
+	return inEpochs(t, length, count, step, Stalled)
+}
+
+func inEpochs(t testing.TB, length time.Duration, count int, step func(int, int64), stalled func(since time.Time) time.Duration) (last int64) {
 	t.Helper()
 	for i, attempt := 0, 1; i < count; {
 		epoch := NextEpoch(length, 20*time.Millisecond)
@@ -37,7 +43,9 @@ func InEpochs(t testing.TB, length time.Duration, count int, step func(i int, ep
 		}
 		step(i, epoch)
 		if i, last = i+1, epoch; epochNow(length) != epoch && attempt < attempts {
-			t.Logf("a step ended after its epoch, %d", epoch)
+			if stalled(time.Unix(0, epoch*int64(length))) == 0 {
+				t.Errorf("a step outlasted its epoch, %d, though the test did not stall", epoch)
+			}
 			i, attempt = 0, attempt+1
 		}
 	}

@@ -8,19 +8,32 @@ import (
 	"time"
 )
 
-func TestStepsBeginAgainIfOneEndsAfterItsEpoch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var steps, epochs []int64
-		first := time.Now().Unix()
-		last := InEpochs(t, time.Second, 3, func(i int, epoch int64) {
-			if steps, epochs = append(steps, int64(i)), append(epochs, epoch-first); len(steps) == 2 {
-				time.Sleep(1100 * time.Millisecond)
+// failures counts a test's errors in place of reporting them.
+type failures struct {
+	testing.TB
+	count int
+}
+
+func (f *failures) Errorf(string, ...any) { f.count++ }
+
+func TestStepsBeginAgainIfOneEndsAfterItsEpochAndFailUnlessTheTestStalled(t *testing.T) {
+	for stall, want := range map[time.Duration]int{time.Second: 0, 0: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			var steps, epochs []int64
+			first, failed := time.Now().Unix(), &failures{TB: t}
+			last := inEpochs(failed, time.Second, 3, func(i int, epoch int64) {
+				if steps, epochs = append(steps, int64(i)), append(epochs, epoch-first); len(steps) == 2 {
+					time.Sleep(1100 * time.Millisecond)
+				}
+			}, func(time.Time) time.Duration { return stall })
+			if !slices.Equal(steps, []int64{0, 1, 0, 1, 2}) || !slices.Equal(epochs, []int64{1, 2, 4, 5, 6}) || last != first+6 {
+				t.Errorf("the steps %v ran in the epochs %v, and the last is %d", steps, epochs, last-first)
+			}
+			if failed.count != want {
+				t.Errorf("with a stall of %v the test fails %d times", stall, failed.count)
 			}
 		})
-		if !slices.Equal(steps, []int64{0, 1, 0, 1, 2}) || !slices.Equal(epochs, []int64{1, 2, 4, 5, 6}) || last != first+6 {
-			t.Errorf("the steps %v ran in the epochs %v, and the last is %d", steps, epochs, last-first)
-		}
-	})
+	}
 }
 
 func TestOnlyALateAttemptIsRepeatedAndTheLastIsJudged(t *testing.T) {
