@@ -377,7 +377,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | O1 | [A rollout of a wrong key replaced the whole fleet](a-rollout-of-a-wrong-key.md) | Mended | `agent.TestAgentsThatShareAMistakeStopARollout` |
 | O2 | [A reload moved a folder to another fleet](a-reload-that-changed-fleets.md) | Mended | `agent.TestAReloadTakesNoOtherFleetsKey` |
 | O3 | [Renamed agents abandoned their default folders](a-rename-and-the-default-folder.md) | Mended | `agent.TestARenamedAgentKeepsItsDefaultFolder` |
-| O4 | After a rollback, 25870f5 has no epoch of a later release | Open. That release cannot read them, and gets no new code. They return with the upgrade. | None |
+| O4 | After a rollback, 25870f5 has no epoch of a later release | Not to be mended. That release cannot read them, and gets no new code. It says `partial`, with `missing_epochs`. Three agents had 0 of 474 writes after the rollback, and all after the next upgrade. | None |
 | O5 | [A configuration's blank values and later documents were passed over](blank-values-and-later-documents.md) | Mended | `config.TestNothingInAFileIsPassedOver` |
 | O6 | [Files of rows that never shrank](files-that-never-shrank.md) | Mended | `rowstore.TestDeletedRowsGiveTheirRoomBack` |
 | O7 | [One query took an agent to 1.4 GB](a-query-that-made-long-labels.md) | Mended | `promquery.TestTheLabelsThatAQueryMakesAreBounded` |
@@ -461,7 +461,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | X5 | [A lost part of a delta report looks idle](../what-no-design-can-tell.md) | Impossible | None |
 | X6 | [Equal deltas were both confirmed](equal-deltas-that-were-confirmed.md) | Mended | `otlp.TestAnEqualDeltaIsRejectedUnlessItIsSurelyARetry` |
 | X7 | [An OTLP restart with no id loses growth, flagged](../what-no-design-can-tell.md) | Impossible | None |
-| X8 | [A sender's clock stepped back, and epochs were too high](a-senders-clock-that-stepped-back.md) | In part | `otlp.TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged`; `otlp.TestRareSchedulesOfFaultsRaiseNoEpoch`, expected to fail |
+| X8 | [A sender's clock stepped back, and epochs were too high](a-senders-clock-that-stepped-back.md) | Mended | `otlp.TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged` |
 | X9 | [A change of region that is undone reads a log again](a-move-that-is-undone.md) | In part | `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`; the rest is a limit: `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder` |
 | X10 | [A second Prometheus misses a first burst](first-samples.md) | Impossible | None |
 | X11 | [An old total counts as growth](a-first-rise-from-zero.md) | In part. A small one cannot be told. | `otlp.TestAFirstRiseFromZeroCountsOrIsRejected` |

@@ -10,4 +10,4 @@ Going by the time between arrivals alone failed after a restart of the agent: a 
 
 **Test.** `otlp.TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged` has no exemption now. Ten of its usual schedules failed without the fix.
 
-**Left.** With `-schedules 4000`, four schedules pass the ceiling in one flagged epoch, by 7 to 15%. Seed 3539 has a step. Seeds 2981, 3044 and 3654 have none, and did so before. They are not traced, and `TestRareSchedulesOfFaultsRaiseNoEpoch` is expected to fail.
+Four of 4,000 schedules still passed the ceiling in one flagged epoch. [They are mended too.](otlp-figures-that-were-too-high.md#the-rare-schedules)

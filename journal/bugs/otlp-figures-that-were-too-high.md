@@ -48,3 +48,36 @@ The rules that kept series in step were later replaced by [one pace for all of t
 ## The cost
 
 A service that gains a process may have its gauges flagged until its older processes have reported again. A step of a sender's clock flags one interval.
+
+## The rare schedules
+
+Four of the first 4,000 had a flagged epoch that was 7 to 15% too high. A trace of each piece that was queued and paid showed three causes. With those mended, 8,800 more schedules showed two others, and the next 4,000 one. The test now always runs these seeds.
+
+| Seed | Read | Cause | Fix |
+| --- | --- | --- | --- |
+| 2981, 3044 | 10,765 for 10,000, and 5,681 for 5,000 | A lane skips a backlog in several steps. After each, up to a twentieth of an epoch that it had skipped was paid all the same. | An epoch that has skipped has no such leeway. |
+| 3539 | 10,733 for 10,000 | The clock stepped back in the first span after a crash. The base before it has no span, and that zero passed for the usual one. | The noted interval is the usual one until a report has a span. |
+| 3654 | 11,493 for 10,000 | A process's last reports got 503, and came again after its successor's first. A successor waited for its predecessor only if it came second. | Growth that was held up until a later lane began comes late. |
+| 8461, 13493 | 5,331 for 5,000 | Deltas took the time that their lane had skipped for idle time, and took it again. | What an epoch had taken before a skip stays taken. |
+| 14435 | 5,591 for 5,000 | A series began just after the clock stepped back, and so dated its start before its report's. | In such a report no series starts before the first. |
+| 19389 | 6,245 for 5,000 | A step of the clock made a report of 15 s look like one of 12.5 s, and so like a script's, of which each is an epoch's. | A report that a step has shortened gets no such tolerance. |
+
+## A total that goes back and forth
+
+A total came as `route=a` and `route=b` in turn, and a window had 1,800 for 1,200. We took that for flagged, but only its first epochs were. All later ones read 400 for 200 with no flag.
+
+The very same bytes come from two totals that each grow by 100 a report, and are reported in turn: on two timers, or in parts of which every other one is lost. Their growth is 2,300.
+To count one total would lose acknowledged growth there, so both count. But two real totals seldom stay within one report's growth of each other, so the metric is flagged while each goes on from where the other stands, and for five minutes after.
+
+A first version flagged one interval at each turn. With reports that go to either Collector at random, most runs still had unflagged epochs: a series is forgotten after three reports, and its growth is paid for as long as it was away.
+
+Tests: `TestATotalThatGoesBackAndForthBetweenAttributesIsFlagged`, and `TestTwoTotalsThatAreReportedInTurnAreNotFlagged`. `TestATotalThatGoesBackAndForthBetweenAttributesCountsOnce` shows the limit.
+
+## 970 of 1,000
+
+`TestInstrumentedServices` once found 970 of a histogram's 1,000 in live answers, behind a Collector on a saturated machine. We suspected batches that overtake each other, and a change of scale.
+But `TestBatchesThatOvertakeEachOtherLoseNoGrowth` had all 1,000 in 600 schedules.
+
+We then paused 30 real agents for 0.5 to 4.5 s just after the last requests, each behind the real SDK and Collector. Fifteen had from 900 to 985 of some metric in live answers, and two of them just 970.
+Each of the fifteen lacked an epoch's answer, and had all 1,000 in a window. An epoch of 1 s is final 1.5 s after its close, so a node that stalls across that close may have no answer for it.
+No figure is wrong. The test demands what it did, and a failure now says how many epochs had no answer.

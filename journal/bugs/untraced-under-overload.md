@@ -32,7 +32,6 @@ None of these has a test yet.
 
 **Repeated on real agents, and not mended:**
 
-- An OTLP total that alternates between two values of an attribute gave 1,800 for 1,200, flagged.
 - With 16 MiB of history and 13 MB of rows a minute, minutes are evicted before they settle, and never turn final.
 
 **Seen once, with the present rule for windows:**
@@ -42,9 +41,7 @@ None of these has a test yet.
 - A healthy node was left out of an answer after a late heal.
 - One draft of the send budgets expected 801 nodes of 800.
 
-**The checker has two gaps.** It bounds `written_off` and does not verify it exactly while hosts starve. And it takes any node that has lately run for a newcomer, so it would accept too many answers that are `partial` for lack of newcomers.
-
 **Some tests pass only in most runs or draws.**
 
-- These failed at a load of over 60 on 32 cores: the audits, whose stops then take over 3 s; and `TestInstrumentedServices`, whose Collector's histogram once had 970 of 1,000 in live answers. About 400 more runs of that did not repeat it.
+- These failed at a load of over 60 on 32 cores: the audits, whose stops then take over 3 s; and `TestInstrumentedServices`, [if its agent stalls across a close](otlp-figures-that-were-too-high.md#970-of-1000).
 - `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` fails in many draws, on a slow read or stop. `TestTheRealDayIsCheap` is within 1% of its ceiling for settlement. Any change to the protocol draws both afresh.

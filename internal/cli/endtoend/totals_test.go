@@ -59,19 +59,28 @@ func (a *agent) awaitTallies(t *testing.T, requests io.Writer, counter string, h
 		testtool.Must(t, err)
 		testtool.Eventually(t, func() (bool, string) {
 			answers, err := a.client.History(t.Context(), client.Query{By: []string{"status"}, Le: []float64{0.3}})
+			unanswered := unansweredEpochs(answers)
 			answers = withLate(answers)
 			if got := tallyCounter(answers, counter); got.all != round.want.all || got.failed != round.want.failed {
-				return false, fmt.Sprintf("%s adds up to %+v, want %+v: %v", counter, got, round.want, err)
+				return false, fmt.Sprintf("%s adds up to %+v, want %+v, and %d epochs have no answer: %v", counter, got, round.want, unanswered, err)
 			}
 			for _, name := range histograms {
 				got := tallyHistogram(answers, name)
 				if got.all != round.want.all || got.failed != round.want.failed || got.fastLow < round.want.fastLow-0.01 || got.fastHigh > round.want.fastHigh+0.01 {
-					return false, fmt.Sprintf("%s adds up to %+v, want %+v", name, got, round.want)
+					return false, fmt.Sprintf("%s adds up to %+v, want %+v, and %d epochs have no answer", name, got, round.want, unanswered)
 				}
 			}
 			return true, ""
 		})
 	}
+}
+
+// unansweredEpochs counts the gaps in a history. An agent that stalls across a close leaves one, and only windows have that epoch's growth.
+func unansweredEpochs(answers []api.Answer) (gaps int64) {
+	for i := 1; i < len(answers); i++ {
+		gaps += answers[i].Epoch - answers[i-1].Epoch - 1
+	}
+	return gaps
 }
 
 // withLate adds to answers the growth that came after its own epoch.

@@ -95,7 +95,7 @@ func (e *export) place(s *series, l *lane, from time.Duration) {
 		l.from, l.at, l.paid = s.at-s.interval, s.at, max(l.opened, min(l.paid, s.at))
 		s.sender.addLane(s.key, l)
 	case l == nil:
-		l = &lane{born: e.open.epoch, paid: from, from: from, at: from, delay: e.open.opens - from, isEmpty: true}
+		l = &lane{born: e.open.epoch, began: from, paid: from, from: from, at: from, delay: e.open.opens - from, isEmpty: true}
 		s.sender.addLane(s.key, l)
 	}
 	s.lane = l

@@ -84,14 +84,18 @@ func (e *export) isOvertaken(r *reading, how relation) bool {
 // withoutExcess makes a debt of the growth that a piece's dates have no room for, as after its sender's clock was set back.
 // That is what lies in time which has had its growth, and what a report that is short by its dates, but came no sooner than usual, has beyond them.
 func (e *export) withoutExcess(s *series, r *reading, p piece, isMisdated bool) piece {
-	l, span := s.lane, p.to-p.from
+	l := s.lane
+	if l.squeezed > 0 && isAbout(l.at, p.to) { // A series that began after the step dates its start by the new clock, and so too early.
+		p.from = max(p.from, l.from)
+	}
+	span := p.to - p.from
 	room := span
 	if isMisdated && p.to != s.at {
 		room = p.to - max(p.from, s.at)
 	}
 	if l.isLedBy(p.to) || l.at == p.from && span > 0 {
 		usual, lateBy := s.sender.notedInterval, e.now-p.to
-		if !l.isEmpty {
+		if l.at > l.from { // A base has no span.
 			usual, lateBy = l.at-l.from, max(lateBy, e.now-l.heard-span)
 		} else if s.sender.feeding {
 			usual = s.sender.interval
@@ -136,8 +140,11 @@ func (e *export) catchUp(s *series, r *reading, p piece, usual time.Duration) {
 // oweBacklog makes debts of the waiting growth that a series' lane has left behind.
 func (e entry) oweBacklog(s *series, m *growth.Metric) {
 	l := s.lane
-	until := l.opened + l.kept
-	if !slices.ContainsFunc(s.waiting, func(p piece) bool { return p.from < until-e.cfg.Epoch/20 }) {
+	until, leeway := l.opened+l.kept, e.cfg.Epoch/20
+	if l.kept > 0 { // The epoch has had that time's growth. Each skip over a long backlog would add a leeway's more.
+		leeway = 0
+	}
+	if !slices.ContainsFunc(s.waiting, func(p piece) bool { return p.from < until-leeway }) {
 		return
 	}
 	s.waiting = l.pay(s.waiting, until, func(p piece) {

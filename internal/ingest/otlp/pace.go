@@ -17,6 +17,8 @@ type lane struct {
 	// from and at are the span of the latest report, unless it has had none.
 	from, at time.Duration
 	isEmpty  bool
+	// began is the start of its first report.
+	began time.Duration
 	// message is the one that began it.
 	message uint64
 	// start is the start time that a running total has kept from the report before, or zero.

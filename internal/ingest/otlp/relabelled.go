@@ -95,11 +95,42 @@ func (a *absentees) runBesideHeld(table *growth.Table) bool {
 	return !slices.ContainsFunc(a.series, hasEnded) && !slices.ContainsFunc(a.held, func(first firstValue) bool { return !isAbout(first.of.at, at) })
 }
 
+// takeTurnsWithHeld reports whether the absentees or the new series, whichever came last, have gone on from where the others stand, as one total would.
+// It also returns the date of the others.
+func (a *absentees) takeTurnsWithHeld(table *growth.Table) (since time.Duration, isOneTotal bool) {
+	var lead float64
+	for _, s := range a.series {
+		last, _ := table.Last(s.total)
+		lead += last.Value
+	}
+	for _, first := range a.held {
+		last, _ := table.Last(first.of.total)
+		lead -= last.Value
+	}
+	old, young := table.LastDate(a.series[0].total), table.LastDate(a.held[0].of.total)
+	return min(old, young), !isAbout(old, young) && (old > young && lead >= 0 || old < young && lead <= 0)
+}
+
+// flagTurns flags a metric whose total seems to go back and forth between attributes, since each of its series then has all of its growth.
+// It reports whether they may yet take another turn.
+func (e *export) flagTurns(from *sender, a *absentees) bool {
+	since, isOneTotal := a.takeTurnsWithHeld(e.table)
+	if !isOneTotal || from.until-since > from.patience(e.cfg.Epoch) {
+		return false
+	}
+	if key := a.series[0].key; since >= a.at {
+		e.shortfalls.last(key, e.open.closes+from.interval+e.cfg.Epoch)
+		e.doubts.Add("%.128q from the OTLP source %q may count twice, since one total seems to come under different attributes in turn: give all Collectors the same rules",
+			key.Name, from.service)
+	}
+	return true
+}
+
 // releaseFirstValues counts, as late growth, the held values that have proved to be new series'. It gives up those that have waited for some reports.
 func (e *export) releaseFirstValues(from *sender) {
 	from.absent = slices.DeleteFunc(from.absent, func(a *absentees) bool {
 		if !a.runBesideHeld(e.table) {
-			return from.until-a.at > silentReports*from.interval
+			return !e.flagTurns(from, a) && from.until-a.at > silentReports*from.interval
 		}
 		for _, first := range a.held {
 			e.owe(first.of.ref, first.growth.delayed(min(e.delayOf(first.of.lane, first.growth), e.open.closes-first.growth.to)))

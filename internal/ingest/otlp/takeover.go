@@ -9,6 +9,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/growth"
 )
 
 // serviceMetric is a metric of all the processes of one service.
@@ -74,6 +75,14 @@ func (e *export) queueBehind(s *series, p piece) bool {
 		l.opened, l.paid, l.queuedUntil = l.opened-left, l.paid-left, p.from
 	}
 	return l.opened < l.queuedUntil
+}
+
+// isSucceeded reports whether a piece has been held up until a lane of its service has come that began after it. That one may have taken
+// its process's place, and has an epoch's worth for every epoch.
+func (e *export) isSucceeded(s *series, p piece) bool {
+	return (e.hasWaited(p) || growth.Slow(e.now-p.to, e.cfg.Epoch)) && slices.ContainsFunc(e.peers[s.serviceMetric()], func(next *lane) bool {
+		return next != s.lane && next.began >= p.to-jitter && next.began > p.from
+	})
 }
 
 // enlist makes the open epoch the one that a series is filling.
