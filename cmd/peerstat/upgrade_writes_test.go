@@ -12,6 +12,7 @@ import (
 	"peerstat/api"
 	"peerstat/client"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 )
 
 // upgradingFleet is agents of an earlier release that each take numbered writes, until the test ends or stopFeeding is called.
@@ -174,4 +175,28 @@ func TestNoWriteIsLostOrDoubledByAnUpgrade(t *testing.T) {
 			}
 		})
 	}
+}
+
+// This takes none of the manual's precautions: the nodes stop cleanly, and old agents are read.
+func TestOldAgentsCallNoShortWindowFinalDuringAnUpgrade(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Limit(t, "During an upgrade, old agents call windows final without the new ones' writes", "an old agent has a final minute", func(t *testing.T) {
+		f := newUpgradingFleet(t, "ac96335f", 6)
+		f.feed(time.Now())
+		time.Sleep(40 * time.Second) // so that the old release has made rows and sums
+		f.upgrade((*process).stop, 0, 2)
+		for split := nextMinute(); time.Since(split) < 6*time.Minute && !t.Failed(); time.Sleep(2 * time.Second) {
+			for from := split; time.Since(from) > time.Minute; from = from.Add(time.Minute) {
+				for i := range f.nodes {
+					switch a, got, want, _ := f.window(i, from, from.Add(time.Minute)); {
+					case got > want || a.Final && got < want && (i == 0 || i == 2):
+						known.Errorf(t, "node %d has a minute with %d writes of %d: %+v", i, got, want, a.Window)
+					case a.Final && got < want:
+						t.Errorf("an old agent has a final minute with %d writes of %d, %v after its start", got, want, time.Since(from).Round(time.Second))
+					}
+				}
+			}
+		}
+	})
 }
