@@ -51,7 +51,7 @@ A service that gains a process may have its gauges flagged until its older proce
 
 ## The rare schedules
 
-Four of the first 4,000 had a flagged epoch that was 7 to 15% too high. A trace of each piece that was queued and paid showed three causes. With those mended, 8,800 more schedules showed two others, and the next 4,000 one. The test now always runs these seeds.
+Four of the first 4,000 had a flagged epoch that was 7 to 15% too high. A trace of each piece that was queued and paid showed three causes. With those mended, 8,800 more schedules showed two others, the next 4,000 one, and the next 6,000 two. Each of those had failed before the mends too. The test now always runs these seeds.
 
 | Seed | Read | Cause | Fix |
 | --- | --- | --- | --- |
@@ -61,6 +61,8 @@ Four of the first 4,000 had a flagged epoch that was 7 to 15% too high. A trace 
 | 8461, 13493 | 5,331 for 5,000 | Deltas took the time that their lane had skipped for idle time, and took it again. | What an epoch had taken before a skip stays taken. |
 | 14435 | 5,591 for 5,000 | A series began just after the clock stepped back, and so dated its start before its report's. | In such a report no series starts before the first. |
 | 19389 | 6,245 for 5,000 | A step of the clock made a report of 15 s look like one of 12.5 s, and so like a script's, of which each is an epoch's. | A report that a step has shortened gets no such tolerance. |
+| 24705 | 5,331 for 5,000, in three epochs | A series that was new just after a restart was spread over its process's whole life, beside the series whose traffic it had taken. | A first value that seems older than its report comes late. |
+| 25996 | 11,280 for 10,000 | A step made the first span after a crash too short to be doubted. | The noted interval says that the sender is slow. |
 
 ## A total that goes back and forth
 

@@ -6,6 +6,7 @@ package otlp
 // make all the series' later figures that much older. So it becomes a debt to the epochs that lack it, and is paid as growth.Late.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -98,7 +99,7 @@ func (e *export) withoutExcess(s *series, r *reading, p piece, isMisdated bool) 
 		if l.at > l.from { // A base has no span.
 			usual, lateBy = l.at-l.from, max(lateBy, e.now-l.heard-span)
 		} else if s.sender.feeding {
-			usual = s.sender.interval
+			usual = cmp.Or(s.sender.interval, usual)
 		}
 		// A report that has waited for the agent says nothing of when the next should come.
 		if l.squeezed = min(usual-span, lateBy); l.squeezed <= max(span/25, jitter) || !isMisdated && !e.isOwed(p.from) {
