@@ -125,7 +125,7 @@ func TestABacklogOnLowShelvesDoesNotShutOutAHighOne(t *testing.T) {
 	}
 }
 
-func TestABacklogWaitsForAReplyFromItsKeeper(t *testing.T) {
+func TestADeadKeeperGetsFewRequests(t *testing.T) {
 	f := newFleet(t, 1, 2)
 	n, keeper := f.nodes[0], f.nodes[1]
 	f.epochs(3)
@@ -139,7 +139,7 @@ func TestABacklogWaitsForAReplyFromItsKeeper(t *testing.T) {
 		f.run(100 * time.Millisecond)
 		most = max(most, len(n.service.calls.open))
 	}
-	if most == 0 || most > firstWindow/requestWeight {
+	if most == 0 || most > window/requestWeight {
 		t.Errorf("%d requests to a dead keeper were open at once", most)
 	}
 }

@@ -18,9 +18,9 @@ const (
 	longestRest = 30 * time.Second
 	// leastCost is what a request is charged at least.
 	leastCost = 1 << 10
-	// A peer that has not replied since the last beat may be dead. Its open requests have at most
-	// firstWindow rows and offers in all, with each request counted as requestWeight more.
-	firstWindow, requestWeight = 80, 4
+	// The open requests to one peer have at most window rows and offers, with each request counted as requestWeight more.
+	// Without that, the retries to a keeper that has died take all the allowance. See journal/bugs/requests-to-a-dead-keeper.md.
+	window, requestWeight = 640, 32
 )
 
 // sender paces the requests of all ties. Those of one round share datagrams.
@@ -30,8 +30,6 @@ type sender struct {
 	// loading is set while a round's rows are being read. That began at loadingSince.
 	loading              bool
 	loadingSince, freeAt time.Duration
-	// replied has the peers that have done so since the last beat.
-	replied map[link.Peer]bool
 }
 
 type outgoing struct {
@@ -41,6 +39,9 @@ type outgoing struct {
 	// first is set if the tie has had no check yet.
 	first bool
 }
+
+// weight is how much of its peer's window a request takes.
+func (q *request) weight() int16 { return int16(requestWeight + len(q.rows) + len(q.offers)) }
 
 // send begins a round if one is due and allowed, and returns when one next will be.
 func (s *Service) send() time.Duration {
@@ -95,8 +96,8 @@ func (s *Service) planRound() (round []outgoing, rows int) {
 	}
 	for _, o := range due {
 		t, room := o.tie, maxRows+maxOffers
-		if !s.stopping && !s.sender.replied[t.Peer] {
-			room = firstWindow - open[t.Peer] - requestWeight
+		if !s.stopping {
+			room = window - open[t.Peer] - requestWeight
 		}
 		if room <= 0 {
 			t.leftOut++
@@ -106,7 +107,7 @@ func (s *Service) planRound() (round []outgoing, rows int) {
 			t.leftOut = 0
 			continue
 		}
-		t.busy, t.weight = true, int16(requestWeight+len(o.rows)+len(o.offers))
+		t.busy, t.weight = true, o.weight()
 		open[t.Peer] += int(t.weight)
 		round, rows = append(round, o), rows+len(o.rows)
 	}
@@ -146,18 +147,13 @@ func (s *Service) dispatch(round []outgoing, n int) {
 			o.tie.leftOut++
 			continue
 		}
-		o.tie.leftOut = 0
+		o.tie.leftOut, o.tie.weight = 0, o.weight()
 		body := o.append(nil, s.Link.Self().ID)
 		cost += max(len(body), bytesOf(o.rows), leastCost) // Compression saves the receiver no work.
 		for j := range o.rows {
 			o.rows[j].Body = nil
 		}
-		o.tie.sending = s.call(o.tie.Peer, link.KindRows, body, o.patience(), func(r *reply) {
-			if r != nil && !s.sender.replied[o.tie.Peer] {
-				s.sender.replied[o.tie.Peer], s.sender.due = true, true
-			}
-			s.answered(o.shelf, o.tie, o.request, r)
-		})
+		o.tie.sending = s.call(o.tie.Peer, link.KindRows, body, o.patience(), func(r *reply) { s.answered(o.shelf, o.tie, o.request, r) })
 	}
 	if s.stopping {
 		return

@@ -120,7 +120,6 @@ func New(h Host) *Service {
 	s := &Service{Host: h, passed: map[link.Peer]*absence{}, doubted: map[link.Peer]bool{}, boots: map[ident.ID]uint32{}, ranAt: h.Now.Mono}
 	s.startedAt, s.firstPeerAt = h.Now.Mono, clock.Never
 	s.phase = leastPhase + time.Duration(h.Rand.Int64N(int64(mostPhase-leastPhase)))
-	s.sender.replied = map[link.Peer]bool{}
 	s.calls.lastID = uint16(h.Rand.Uint32())
 	s.expiry.lateUntil, s.expiry.agedAt = h.Now.Mono+keepLateFor, h.Now.Mono
 	s.scheduleBeat()
@@ -180,7 +179,6 @@ func (s *Service) Step() time.Duration {
 	}
 	if s.Now.Mono >= s.beatAt {
 		s.scheduleBeat()
-		clear(s.sender.replied)
 		if s.stopping || s.Joined() && (!s.yields() || s.Now.Mono >= s.ranAt+yieldingBeat) {
 			s.run()
 		}
