@@ -461,7 +461,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | X5 | [A lost part of a delta report looks idle](../what-no-design-can-tell.md) | Impossible | None |
 | X6 | [Equal deltas were both confirmed](equal-deltas-that-were-confirmed.md) | Mended | `otlp.TestAnEqualDeltaIsRejectedUnlessItIsSurelyARetry` |
 | X7 | [An OTLP restart with no id loses growth, flagged](../what-no-design-can-tell.md) | Impossible | None |
-| X8 | [A sender's clock stepped back, and epochs were too high](a-senders-clock-that-stepped-back.md) | Mended | `otlp.TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged` |
+| X8 | [A sender's clock stepped back, and epochs were too high](a-senders-clock-that-stepped-back.md) | In part | `otlp.TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged`; `otlp.TestRareSchedulesOfFaultsRaiseNoEpoch`, expected to fail |
 | X9 | [A change of region that is undone reads a log again](a-move-that-is-undone.md) | In part | `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOn`; the rest is a limit: `own.TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder` |
 | X10 | [A second Prometheus misses a first burst](first-samples.md) | Impossible | None |
 | X11 | [An old total counts as growth](a-first-rise-from-zero.md) | In part. A small one cannot be told. | `otlp.TestAFirstRiseFromZeroCountsOrIsRejected` |

@@ -10,4 +10,4 @@ Going by the time between arrivals alone failed after a restart of the agent: a 
 
 **Test.** `otlp.TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged` has no exemption now. Ten of its usual schedules failed without the fix.
 
-Four of 4,000 schedules still passed the ceiling in one flagged epoch. [They are mended too.](otlp-figures-that-were-too-high.md#the-rare-schedules)
+Four of 4,000 schedules still passed the ceiling in one flagged epoch. [Those are mended, and rarer ones remain.](otlp-figures-that-were-too-high.md#the-rare-schedules)

@@ -60,9 +60,19 @@ Four of the first 4,000 had a flagged epoch that was 7 to 15% too high. A trace 
 | 3654 | 11,493 for 10,000 | A process's last reports got 503, and came again after its successor's first. A successor waited for its predecessor only if it came second. | Growth that was held up until a later lane began comes late. |
 | 8461, 13493 | 5,331 for 5,000 | Deltas took the time that their lane had skipped for idle time, and took it again. | What an epoch had taken before a skip stays taken. |
 | 14435 | 5,591 for 5,000 | A series began just after the clock stepped back, and so dated its start before its report's. | In such a report no series starts before the first. |
-| 19389 | 6,245 for 5,000 | A step of the clock made a report of 15 s look like one of 12.5 s, and so like a script's, of which each is an epoch's. | A report that a step has shortened gets no such tolerance. |
+| 19389, 32956 | 6,245 for 5,000 | A step of the clock or a gap made a report span 12 or 12.5 s, and so look like a script's, of which each is an epoch's. | A report that is in doubt gets no such tolerance. |
 | 24705 | 5,331 for 5,000, in three epochs | A series that was new just after a restart was spread over its process's whole life, beside the series whose traffic it had taken. | A first value that seems older than its report comes late. |
 | 25996 | 11,280 for 10,000 | A step made the first span after a crash too short to be doubted. | The noted interval says that the sender is slow. |
+
+**Left.** We took the fault for mended too soon. The next 9,000 schedules had four more, which had all failed before too. One is mended above. `TestRareSchedulesOfFaultsRaiseNoEpoch` has the others, and is expected to fail.
+
+| Seed | Read | What happened |
+| --- | --- | --- |
+| 28233 | 11,410 for 10,000 | After a crash and a rejected report, a new series' first value had no span, and counted at once. |
+| 29152 | 6,531 for 5,000 | The clock stepped back in the first span of a metric that the agent had only followed since its restart. |
+| 32257 | 5,501 for 5,000 | The clock stepped back by more than an interval, among deltas that waited out a crash. |
+
+Eleven causes in about 30,000 schedules suggest that mending each will not end this. Growth could come late whenever its piece is in doubt, which would leave such epochs short and never high. That is not tried.
 
 ## A total that goes back and forth
 

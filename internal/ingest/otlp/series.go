@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"peerstat/internal/figures/summary"
@@ -135,10 +136,10 @@ func (s *series) period() time.Duration { return cmp.Or(s.longest(), s.sender.in
 func (s *series) isSteady() bool { return s.before > 0 && (s.interval-s.before).Abs() <= s.interval/50 }
 
 // tolerance is by how much an epoch's share of the sender's time may differ from the epoch's length.
-// A sender that reports about once an epoch, and not by a timer, has a wide one: each report is an epoch's. A step of its clock is no sign of that.
+// A sender that reports about once an epoch, and not by a timer, has a wide one: each report is an epoch's. A report that is in doubt is no sign of that.
 func (s *series) tolerance(epoch time.Duration) time.Duration {
 	isIrregular := s.before > 0 && max(s.before, s.sender.interval) < 5*epoch/2 && !s.isSteady() && !s.sender.hasTimer
-	if isIrregular && s.lane.squeezed == 0 && (s.interval-epoch).Abs() <= epoch/4 {
+	if isIrregular && (s.interval-epoch).Abs() <= epoch/4 && !slices.ContainsFunc(s.waiting, func(p piece) bool { return p.doubted }) {
 		return epoch / 4
 	}
 	return epoch / 20
