@@ -123,3 +123,17 @@ A simulated day with a full history first took 74 s, since each turn of the loop
 - A strained node that stops, and whose disk is then discarded, has only its goodbyes' time to pass its rows on. It does not pass on its share of the history.
 - On hosts that stay overloaded, 2 KB a second is too little to catch up in two minutes. In one such schedule, charging a small request 256 bytes in place of 1 KB cut what was owed from 324 node-epochs to 94. It was not kept, since it was not tried on the starved day.
 - A region far past 40,000 nodes would need another level.
+
+## A margin under the real day's ceiling
+
+On the real day of 1,000 nodes, settlement took 1,499.5 bytes a node and epoch, against a ceiling of 1,500. Half of its requests carry one process's row, and an eighth of the bytes are first checks of new ties. Each figure is of one seed.
+
+| Change | Bytes |
+| --- | --- |
+| None | 1,499.5 |
+| A first check has the hash of the keepers that the sender expects, so that a peer which agrees lists none | 1,489 |
+| And any single row goes with no shelf, a short weight, and no source if it is the sender's | 1,457 |
+| Rejected: small new rows go with the first check, up to the region | 1,549 |
+| Rejected: the same at every level, with the first change | 1,580 |
+
+We expected the last two to save a round trip's datagrams. Probably the rows often went to a peer that then named a nearer keeper, and had to pass them on. That was not traced.

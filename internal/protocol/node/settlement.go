@@ -51,7 +51,7 @@ func (n *Node) newSettlement() *settle.Service {
 	}
 	return settle.New(settle.Host{
 		Epochs: n.epochs, Now: &n.now, Rand: rand.New(rand.NewPCG(n.cfg.Seed, ident.Mix(n.cfg.Seed, 0, uint64(link.KindRows)))),
-		Link: n.link, Store: store, Figures: body.Figures{Epochs: n.epochs, Turns: &n.settlement.turns}, Offload: n.offload,
+		Link: n.link, Boot: n.boot, Store: store, Figures: body.Figures{Epochs: n.epochs, Turns: &n.settlement.turns}, Offload: n.offload,
 		Contacts: n.possibleKeepers, Joined: n.trusted, Fleet: n.members.Fleet, RegionSize: n.members.Expected, Turn: func() { n.putLiveRows(); n.reportRoom() },
 		Taken: n.taken, Lost: func(key settle.Key) { n.book.Lost(key) }, Outranked: n.clones.Outlived, IsApart: n.isApart,
 		Newest: func() time.Duration { return n.epochs.Open(n.time.Counted()) },

@@ -60,7 +60,7 @@ func TestAFullTakerPassesOnWhatAStopLeftWithIt(t *testing.T) {
 	f.run(time.Minute + mostPhase)
 	for _, row := range goer.log {
 		q := request{shelf: row.Shelf(), flags: stops, rows: []Row{row}}
-		if err := taker.service.Handle(link.Sender{Peer: goer.Peer}, link.KindRows, q.append([]byte{0, 1}, goer.ID)); err != nil {
+		if err := taker.service.Handle(link.Sender{Peer: goer.Peer}, link.KindRows, q.append([]byte{0, 1}, Source{ID: goer.ID})); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -82,7 +82,7 @@ func TestTheFirstKeeperGetsTheLastRowOfItsClone(t *testing.T) {
 	row := Row{Key: f.nodes[0].minute.Key, Weight: OnTime}
 	row.Boot++
 	q := request{shelf: name, flags: stops, rows: []Row{row}}
-	if err := taker.service.Handle(link.Sender{Peer: link.Peer{ID: first.ID, Addr: taker.Addr}, Boot: first.boot + 1}, link.KindRows, q.append([]byte{0, 1}, first.ID)); err != nil {
+	if err := taker.service.Handle(link.Sender{Peer: link.Peer{ID: first.ID, Addr: taker.Addr}, Boot: first.boot + 1}, link.KindRows, q.append([]byte{0, 1}, Source{ID: first.ID})); err != nil {
 		t.Fatal(err)
 	}
 	taker.step()

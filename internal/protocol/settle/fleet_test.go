@@ -212,7 +212,7 @@ func (n *testNode) start() {
 	n.link = link.New(n.Peer, n.boot, testEpochs.Length, &f.now, n)
 	boot := n.boot
 	n.service = New(Host{
-		Epochs: testEpochs, Now: &f.now, Rand: f.rand, Link: n.link, Store: n.store, Figures: writes{f}, Contacts: n.contacts, RegionSize: f.regionSize,
+		Epochs: testEpochs, Now: &f.now, Rand: f.rand, Link: n.link, Boot: boot, Store: n.store, Figures: writes{f}, Contacts: n.contacts, RegionSize: f.regionSize,
 		Joined: func() bool { return true },
 		Newest: func() time.Duration { return f.now.Wall },
 		Fleet:  func() int { return max(f.claims, len(f.nodes)) },

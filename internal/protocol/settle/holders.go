@@ -23,7 +23,7 @@ func (s *Service) askHolders() {
 		for _, h := range sh.holders {
 			if !asked[h] {
 				asked[h] = true
-				s.call(h.Peer, link.KindRows, (&request{shelf: sh.name}).append(nil, s.Link.Self().ID), 0, func(r *reply) {
+				s.call(h.Peer, link.KindRows, (&request{shelf: sh.name}).append(nil, s.process()), 0, func(r *reply) {
 					s.noteHolder(h, r != nil && r.boot == h.boot && r.flags&declines == 0 && readResponse(r.Reader).flags&prompt != 0)
 				})
 			}

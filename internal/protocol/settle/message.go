@@ -29,7 +29,7 @@ const (
 	checks      = 1 << iota // it has a check
 	wantsToDrop             // the sender holds rows that it does not make
 	stops                   // it is stopping
-	bare                    // it is only one row of the sender's own, with no shelf and no id
+	bare                    // it is only one row, in the short form
 	lastResort              // it is stopping, and knows no peer that has joined
 	spareCopy               // the sender sees to the row's other copies itself
 	packed                  // all that follows the flags is compressed
@@ -40,9 +40,10 @@ const (
 type request struct {
 	shelf Shelf
 	flags byte
-	// named is a hash of the keepers that the receiver last named.
-	named uint16
-	rows  []Row
+	// named is a hash of the keepers that the receiver last named. Before it has, it is of those that the sender expects, which are not sent.
+	named    uint16
+	expected []link.Peer
+	rows     []Row
 	// needed is how many of them the receiver is known to lack. The others go only if they are small. It is not sent.
 	needed int
 	// offers are rows without their bodies.
@@ -140,22 +141,13 @@ func hashPeers(peers []link.Peer) uint16 { return uint16(xxhash.Sum64(appendPeer
 func appendRows(b []byte, rows []Row) []byte {
 	b = wire.AppendInt(b, len(rows))
 	for _, row := range rows {
-		b = appendSourceless(row.Source.Append(b), row)
+		b = wire.AppendBytes(binary.AppendUvarint(row.Append(b), row.Weight), row.Body)
 	}
 	return b
 }
 
-// appendSourceless appends all of a row but its source.
-func appendSourceless(b []byte, row Row) []byte {
-	return wire.AppendBytes(binary.AppendUvarint(row.appendTimes(b), row.Weight), row.Body)
-}
-
-func readSourceless(r *wire.Reader, source Source) Row {
-	return Row{Key: readTimes(r, source), Weight: r.Uvarint(), Body: bytes.Clone(r.Bytes(r.Len()))}
-}
-
 func readRows(r *wire.Reader, limit int) []Row {
-	return readList(r, limit, func() Row { return readSourceless(r, readSource(r)) })
+	return readList(r, limit, func() Row { return Row{Key: ReadKey(r), Weight: r.Uvarint(), Body: bytes.Clone(r.Bytes(r.Len()))} })
 }
 
 func readShelf(r *wire.Reader) Shelf {
@@ -166,11 +158,29 @@ func readShelf(r *wire.Reader) Shelf {
 	return name
 }
 
-// append writes a request of a node's. The usual one, which has only the node's own minute, has a short form.
-func (q *request) append(b []byte, from ident.ID) []byte {
+// appendBare writes the usual request's one row. Its weight is as a rule just over OnTime, and its source the sender's process.
+func appendBare(b []byte, row Row, sender Source) []byte {
+	if weight := (row.Weight ^ OnTime) << 1; row.Source == sender {
+		b = binary.AppendUvarint(b, weight)
+	} else {
+		b = row.Source.Append(binary.AppendUvarint(b, weight|1))
+	}
+	return wire.AppendBytes(row.appendTimes(b), row.Body)
+}
+
+func readBare(r *wire.Reader, source Source) Row {
+	weight := r.Uvarint()
+	if weight&1 != 0 {
+		source = readSource(r)
+	}
+	return Row{Key: readTimes(r, source), Weight: weight>>1 ^ OnTime, Body: bytes.Clone(r.Bytes(r.Len()))}
+}
+
+// append writes a request of some process's.
+func (q *request) append(b []byte, from Source) []byte {
 	flagsAt := len(b)
-	if len(q.rows) == 1 && len(q.offers) == 0 && q.rows[0].Source == (Source{ID: from, Boot: q.rows[0].Boot}) {
-		b = appendSourceless(binary.BigEndian.AppendUint32(append(b, q.flags|bare), q.rows[0].Boot), q.rows[0])
+	if len(q.rows) == 1 && len(q.offers) == 0 && q.rows[0].Weight < 1<<63 {
+		b = appendBare(append(b, q.flags|bare), q.rows[0], from)
 	} else {
 		b = appendRows(appendRows(Source(q.shelf).Append(append(b, q.flags)), q.rows), q.offers)
 	}
@@ -205,13 +215,13 @@ func unpack(r *wire.Reader) {
 	r.Fail("rows do not decompress")
 }
 
-func readRequest(r *wire.Reader, from ident.ID) *request {
+func readRequest(r *wire.Reader, from Source) *request {
 	q := &request{flags: r.Byte()}
 	if q.flags&packed != 0 {
 		unpack(r)
 	}
 	if q.flags&bare != 0 {
-		q.rows = []Row{readSourceless(r, Source{ID: from, Boot: r.Uint32()})}
+		q.rows = []Row{readBare(r, from)}
 		q.shelf = q.rows[0].Shelf()
 	} else {
 		q.shelf, q.rows, q.offers = readShelf(r), readRows(r, maxRows), readRows(r, maxOffers)

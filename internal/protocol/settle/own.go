@@ -147,7 +147,7 @@ func (s *Service) sendSpares(sh *shelf, u *uncopied) {
 		u.asked = append(u.asked, p.ID)
 		sent := &spare{Key: u.Key, weight: u.Weight}
 		s.copying.spares = append(s.copying.spares, sent)
-		sent.transfer = s.call(p, link.KindRows, q.append(nil, s.Link.Self().ID), 0, func(r *reply) {
+		sent.transfer = s.call(p, link.KindRows, q.append(nil, s.process()), 0, func(r *reply) {
 			s.copying.spares = slices.DeleteFunc(s.copying.spares, func(o *spare) bool { return o == sent })
 			if r != nil && r.flags&declines == 0 {
 				s.copying.copied(Row{Key: sent.Key, Weight: sent.weight}, p.ID, 1)

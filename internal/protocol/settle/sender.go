@@ -148,7 +148,7 @@ func (s *Service) dispatch(round []outgoing, n int) {
 			continue
 		}
 		o.tie.leftOut, o.tie.weight = 0, o.weight()
-		body := o.append(nil, s.Link.Self().ID)
+		body := o.append(nil, s.process())
 		cost += max(len(body), bytesOf(o.rows), leastCost) // Compression saves the receiver no work.
 		for j := range o.rows {
 			o.rows[j].Body = nil

@@ -45,6 +45,7 @@ const (
 
 // Host is what a node lends its Service.
 type Host struct {
+	Boot    uint32
 	Epochs  clock.Epochs
 	Now     *clock.Time
 	Rand    *rand.Rand
@@ -165,6 +166,9 @@ func (s *Service) Put(row Row) {
 	}
 	s.hoursDue = s.hoursDue || s.goesByTheHour(row.Key)
 }
+
+// process returns the source of this process's own minutes.
+func (s *Service) process() Source { return Source{ID: s.Link.Self().ID, Boot: s.Boot} }
 
 // HasRoom reports whether the store can take more of the rows that are made on this node.
 func (s *Service) HasRoom() bool { return s.Store.Lag() < Full }

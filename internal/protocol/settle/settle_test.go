@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
-	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
 )
@@ -459,7 +458,7 @@ func TestAGroupGivesEachRegionApart(t *testing.T) {
 func FuzzMessages(f *testing.F) {
 	key := Key{Source: Source{Level: Fleet}, Period: Period{Start: int64(testStart / time.Second), Span: Minute}}
 	q := request{shelf: key.Shelf(), flags: checks, rows: []Row{{Key: key, Weight: 1}}, check: check{to: key.End()}}
-	f.Add(byte(0), q.append([]byte{0, 1}, ident.ID{}))
+	f.Add(byte(0), q.append([]byte{0, 1}, Source{}))
 	f.Add(byte(1), Query{Shelf: key.Shelf(), To: never, Step: 60}.append([]byte{0, 1, fetches, byte(local)}))
 	f.Add(byte(2), (&response{flags: differs | renames}).append([]byte{0, 1, 0}))
 	f.Fuzz(func(t *testing.T, kind byte, body []byte) {

@@ -181,7 +181,7 @@ func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 		gap = min(max(time.Duration(c.to-newest)*time.Second/10, gap), longestCheckGap)
 	}
 	if !t.checked || !left && len(q.offers) == 0 && s.Now.Mono >= t.checkedAt+gap {
-		s.addCheck(sh, q)
+		s.addCheck(sh, t, q)
 	} else if idle {
 		return nil
 	}
@@ -189,7 +189,7 @@ func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 }
 
 // addCheck has a request check the sources of which this node holds rows. A keeper has those of others too.
-func (s *Service) addCheck(sh *shelf, q *request) {
+func (s *Service) addCheck(sh *shelf, t *tie, q *request) {
 	c, sources := &q.check, []Source{}
 	for i := range sh.rows {
 		e := &sh.rows[i]
@@ -210,6 +210,10 @@ func (s *Service) addCheck(sh *shelf, q *request) {
 	if sh.first {
 		c.from = 0 // It must learn that others have older rows, or it would answer reads without them.
 	}
+	if t.named == nil && !s.stopping { // If the peer agrees, it need not list them.
+		q.expected, _ = s.choose(sh.name, sh.name.copies(), sh.known(), nil)
+		q.named = hashPeers(q.expected)
+	}
 	q.flags |= checks
 	_, c.digest = sh.digests(c)
 	c.lag = s.lag()
@@ -222,7 +226,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 		s.replyNow(from.Peer, s.replyHead(id))
 		return
 	}
-	q := readRequest(r, from.ID)
+	q := readRequest(r, Source{ID: from.ID, Boot: from.Boot})
 	if r.Err() != nil {
 		return
 	}
@@ -400,6 +404,8 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 	if a.flags&renames != 0 {
 		t.named = a.named
 		s.elect(sh)
+	} else if q.expected != nil && q.flags&checks != 0 {
+		t.named = q.expected
 	}
 }
 
