@@ -3,6 +3,7 @@ package total
 import (
 	"math"
 	"slices"
+	"sort"
 	"strings"
 
 	"peerstat/internal/base/ident"
@@ -109,7 +110,7 @@ func withCounts(census, counts []Count) []Count {
 }
 
 func findCount(census []Count, name string) (int, bool) {
-	return slices.BinarySearchFunc(census, name, func(c Count, name string) int { return strings.Compare(c.Name, name) })
+	return sort.Find(len(census), func(i int) int { return strings.Compare(name, census[i].Name) })
 }
 
 // CountIn returns a region's count in a census. It is empty if that has none.

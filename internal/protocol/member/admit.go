@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/base/lean"
 )
 
 // admit inserts a contact if there is a place for it, and reports whether that place was a gap.
 func (t *Table) admit(list *[]Contact, at int, c Contact) bool {
-	insert := func() { *list, t.ungreeted = slices.Insert(*list, at, c), t.ungreeted || !c.Down }
+	insert := func() { *list, t.ungreeted = lean.Insert(*list, at, c), t.ungreeted || !c.Down }
 	abroad := list == &t.far
 	if !t.keeps(c.ID.Region) {
 		return t.admitByDistance(at, c)

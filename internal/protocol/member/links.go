@@ -7,6 +7,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/base/lean"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
 )
@@ -39,7 +40,7 @@ func (l *latest) add(p link.Peer, limit int) {
 		at = max(at, 0)
 		*l = slices.Delete(*l, at, at+1)
 	}
-	*l = append(*l, p)
+	*l = lean.Insert(*l, len(*l), p)
 }
 
 func (l *latest) remove(in ident.Prefix) {

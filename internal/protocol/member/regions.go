@@ -8,6 +8,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/base/lean"
 )
 
 // A wide fleet has too many regions for a node to have contacts in each. It then has them in the few that the roster names,
@@ -103,7 +104,7 @@ func (t *Table) admitByDistance(at int, c Contact) (gap bool) {
 			at--
 		}
 	}
-	t.far, t.ungreeted = slices.Insert(t.far, at, c), t.ungreeted || !c.Down
+	t.far, t.ungreeted = lean.Insert(t.far, at, c), t.ungreeted || !c.Down
 	return held == 0 && !failed
 }
 

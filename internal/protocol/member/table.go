@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -159,12 +160,12 @@ func (t *Table) listFor(id ident.ID) *[]Contact {
 
 func (t *Table) find(id ident.ID) (list *[]Contact, at int, found bool) {
 	list = t.listFor(id)
-	key := ident.ID{Region: id.Region, Node: id.Node ^ t.self.Node}
-	at, found = slices.BinarySearchFunc(*list, key, func(c Contact, key ident.ID) int {
-		if c.ID.Region != key.Region {
-			return cmp.Compare(c.ID.Region, key.Region)
+	at, found = sort.Find(len(*list), func(i int) int {
+		other := (*list)[i].ID
+		if id.Region != other.Region {
+			return cmp.Compare(id.Region, other.Region)
 		}
-		return cmp.Compare(c.ID.Node^t.self.Node, key.Node)
+		return cmp.Compare(id.Node^t.self.Node, other.Node^t.self.Node)
 	})
 	return list, at, found
 }

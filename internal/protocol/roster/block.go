@@ -3,10 +3,12 @@ package roster
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/base/lean"
 	"peerstat/internal/figures/roll"
 )
 
@@ -49,7 +51,7 @@ type block struct {
 }
 
 func (b *block) find(key roll.Key) (int, bool) {
-	return slices.BinarySearchFunc(b.entries, key, func(e entry, key roll.Key) int { return cmp.Compare(e.key, key) })
+	return sort.Find(len(b.entries), func(i int) int { return cmp.Compare(key, b.entries[i].key) })
 }
 
 func (b *block) get(key roll.Key) (e entry, found bool) {
@@ -73,7 +75,7 @@ func (b *block) put(e entry, d detail) (held *entry, learned, outdated bool) {
 	b.changes++
 	if !found {
 		e.due = 0
-		b.entries = slices.Insert(b.entries, at, e)
+		b.entries = lean.Insert(b.entries, at, e)
 		return &b.entries[at], true, false
 	}
 	held = &b.entries[at]

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/base/lean"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
@@ -163,7 +165,11 @@ func (fs *Floors) RegionCount() int { return fs.regions }
 
 // Size returns the nodes expected in a region, and in the fleet.
 func (fs *Floors) Size(region uint32) (nodes, fleet int) {
-	f := fs.of(region)
+	at, found := fs.byID[region]
+	if !found {
+		return 0, fs.sum
+	}
+	f := &fs.list[at]
 	return f.Expected - f.leaving*oneIf(f.dated < fs.lastClose), fs.sum
 }
 
@@ -225,7 +231,7 @@ func (fs *Floors) all() []floor {
 }
 
 func (fs *Floors) find(name string) (int, bool) {
-	return slices.BinarySearchFunc(fs.list, name, func(f floor, name string) int { return strings.Compare(f.Name, name) })
+	return sort.Find(len(fs.list), func(i int) int { return strings.Compare(name, fs.list[i].Name) })
 }
 
 // named returns a region's floor, which may be empty.
@@ -258,7 +264,7 @@ func (fs *Floors) put(other floor) bool {
 	}
 	at, found := fs.find(other.Name)
 	if !found {
-		fs.list = slices.Insert(fs.list, at, other)
+		fs.list = lean.Insert(fs.list, at, other)
 		return true
 	}
 	before := fs.list[at]
