@@ -7,11 +7,11 @@ import (
 	"maps"
 	"net/netip"
 	"runtime"
+	"runtime/metrics"
 	"slices"
 	"testing"
 	"time"
 
-	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/check"
@@ -50,29 +50,61 @@ func BenchmarkColdStarts(b *testing.B) {
 	}
 }
 
-// BenchmarkJoining starts a fleet within a second, on shared cores, and prints the datagrams that 100 nodes send until it is whole.
+// BenchmarkJoining starts a fleet within a second, on shared cores, and prints what each epoch counts and costs until it is whole.
 func BenchmarkJoining(b *testing.B) {
 	for b.Loop() {
 		cpu := scenario.CPU{Cost: *coldCost, FromStart: true, Batch: true}
 		s := plan(b, scenario.Options{Nodes: *coldNodes, Sites: *coldSites, Day: scenario.Lossy, Bandwidth: new(*coldMbit * 1e6), CPU: cpu})
 		s.Launch = scenario.Span{From: 500 * ms, To: 1500 * ms}
-		f := startWith(b, s, sim.Options{Cores: runtime.GOMAXPROCS(0), Unchecked: true, NoContacts: true})
+		f, began := startWith(b, s, sim.Options{Cores: runtime.GOMAXPROCS(0), Unchecked: true, NoContacts: true}), time.Now()
 		for epoch, whole := int64(0), 0; epoch < int64(*coldEpochs) && whole < len(f.all); epoch++ {
-			f.until(f.Close(epoch) + s.Epoch*9/10)
-			counted, converged := 0, 0
-			whole = 0
-			for _, m := range f.all {
-				if a := f.Answer(m, epoch); a.Total != nil {
-					whole, counted = whole+a.Total.Counted/len(f.all), max(counted, a.Total.Counted)
-					if a.Status == node.Converged {
-						converged++
-					}
-				}
+			counted := 0
+			for at := f.Close(epoch) + s.Epoch/10; at < f.Close(epoch+1) && whole < len(f.all); at += s.Epoch / 10 {
+				f.until(at)
+				whole, counted = f.wholeOn(epoch)
 			}
-			fmt.Printf("epoch %d: counts up to %d, whole on %d, converged on %d; %.0f datagrams a node:%s\n",
-				epoch, counted, whole, converged, f.sentPerNode(epoch), largest(f.Record().Traffic[epoch].Leading, len(f.all)/100))
+			live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+			metrics.Read(live)
+			fmt.Printf("epoch %d at %v: counts up to %d, whole on %d, the least converged %d; %.0f s, %d KB a node; %.0f datagrams for joining so far; %.0f now, in hundredths:%s\n",
+				epoch, f.Now(), counted, whole, f.leastConverged(), time.Since(began).Seconds(), live[0].Value.Uint64()/1000/uint64(len(f.all)),
+				f.sentToJoin(epoch+1), f.sentPerNode(epoch), largest(f.Record().Traffic[epoch].Leading, len(f.all)/100))
 		}
 	}
+}
+
+// wholeOn returns how many nodes have an answer that counts all, and the most that any counts.
+func (f *fleet) wholeOn(epoch int64) (whole, most int) {
+	for _, m := range f.all {
+		if a := f.Answer(m, epoch); a.Total != nil {
+			whole, most = whole+a.Total.Counted/len(f.all), max(most, a.Total.Counted)
+		}
+	}
+	return whole, most
+}
+
+// leastConverged returns the fewest nodes that any converged answer has counted, or 0 if there has been none.
+func (f *fleet) leastConverged() (least int) {
+	for _, p := range f.Record().Processes {
+		for _, a := range p.Answers {
+			if a.Status == check.Converged {
+				least = min(cmp.Or(least, a.Figures.Counted), a.Figures.Counted)
+			}
+		}
+	}
+	return least
+}
+
+// sentToJoin returns the datagrams that a node has sent to find its peers and get into the roster, in a fleet's first epochs.
+func (f *fleet) sentToJoin(epochs int64) float64 {
+	// Later bare acknowledgements are mostly the tree's, so those of the roster are taken to be one for each message.
+	sent := f.sentPerNode(0, check.Ack)
+	for epoch := range epochs {
+		sent += f.sentPerNode(epoch, "hello", "welcome", "knock", "size", "swap", "contacts", "greet", "floors", "roster", "routed")
+		if epoch > 0 {
+			sent += f.sentPerNode(epoch, "floors", "roster", "routed")
+		}
+	}
+	return sent
 }
 
 // costOf says how many nodes now have an answer that counts all, and what was sent while the epoch was open.
@@ -117,10 +149,7 @@ func TestJoiningTakesUnderSixtyDatagrams(t *testing.T) {
 	t.Parallel()
 	f := startWith(t, plan(t, scenario.Options{Nodes: 1000, Day: scenario.Lossy}), sim.Options{Unchecked: true, NoContacts: true})
 	f.wantWhole(1, f.all)
-	kinds := []string{"hello", "welcome", "knock", "size", "swap", "contacts", "greet", "floors", "roster", "routed"}
-	// The second epoch's bare acknowledgements are mostly the tree's, so those of the roster are taken to be one for each message.
-	acks := f.sentPerNode(0, check.Ack) + f.sentPerNode(1, "floors", "roster", "routed")
-	if sent := f.sentPerNode(0, kinds...) + f.sentPerNode(1, kinds...) + acks; sent >= 60 {
+	if sent := f.sentToJoin(2); sent >= 60 {
 		t.Errorf("joining takes %.1f datagrams: %v, and then %v", sent, f.Record().Traffic[0].Leading, f.Record().Traffic[1].Leading)
 	}
 }
