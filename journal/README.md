@@ -138,6 +138,7 @@ These decisions shape the rest.
 | File | Question |
 | --- | --- |
 | [simulator](simulator.md), [real-processes](real-processes.md) | How is a large fleet run on one machine? |
+| [a-smaller-simulator](a-smaller-simulator.md) | What does a simulated node hold, and what can nodes share? |
 | [checker](checker.md), [latecomers-in-the-lab](latecomers-in-the-lab.md) | Whom does an answer count, and how is its wait measured? |
 | [checking-excuses](checking-excuses.md) | When may an answer lack newcomers, or a window count a node as written off? |
 | [scripted-faults](scripted-faults.md) | What do random schedules miss? |

@@ -23,7 +23,7 @@ func heldAfter(t testing.TB, epochs int64) int {
 	names, disks := 0, []*settle.Memory{}
 	defer runtime.KeepAlive(&disks)
 	s := inRegions(t, ordinary, 4, 3)
-	f := startWith(t, s, sim.Options{Unfed: true, Configure: func(_ int, cfg *node.Config) {
+	f := startWith(t, s, sim.Options{Unfed: true, Unshared: true, Configure: func(_ int, cfg *node.Config) {
 		names++
 		cfg.Name = fmt.Sprintf("pod-%08d", names)
 		disks = append(disks, new(settle.Memory))

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -8,7 +9,9 @@ import (
 
 const (
 	// A world's heap grows to about heapPerMachine bytes a machine. Addresses are prepared for it in chunks.
-	heapPerMachine, heapChunk = 600_000, 256 << 20
+	heapPerMachine, heapChunk = 400_000, 256 << 20
+	// mostHeap is for 400,000 nodes on a machine of 100 GB. The collector runs more often to stay below it, unless GOMEMLIMIT gives another.
+	mostHeap = 96e9
 	// ballastSize is what the collector is led to take for live besides. A small fleet has only a few MB, and would be collected all the time.
 	ballastSize = 64 << 20
 )
@@ -25,7 +28,10 @@ var heap struct {
 func prepareHeap(machines int) {
 	heap.Lock()
 	defer heap.Unlock()
-	chunks := make([][]byte, 2+machines/(heapChunk/heapPerMachine))
+	if debug.SetMemoryLimit(-1) == math.MaxInt64 {
+		debug.SetMemoryLimit(mostHeap)
+	}
+	chunks := make([][]byte, 2+min(machines*heapPerMachine, mostHeap)/heapChunk)
 	if len(chunks) <= heap.chunks {
 		return
 	}

@@ -61,11 +61,11 @@ func TestSameRunOnAnyNumberOfCores(t *testing.T) {
 		scenarios = append(scenarios, scenario.Random(seed))
 	}
 	for _, s := range scenarios {
-		one := run(t, s, sim.Options{Engine: shipped(t), Cores: 1})
+		one := run(t, s, sim.Options{Engine: shipped(t), Cores: 1, Unshared: true})
 		for _, cores := range []int{1, 3} {
 			other := run(t, s, sim.Options{Engine: shipped(t), Cores: cores})
 			if !reflect.DeepEqual(one.Processes, other.Processes) || !reflect.DeepEqual(one.Traffic, other.Traffic) {
-				t.Errorf("a run on %d cores differs from one on 1:\n%s", cores, s)
+				t.Errorf("a run on %d cores differs from one on 1 whose nodes share nothing:\n%s", cores, s)
 			}
 		}
 	}

@@ -85,8 +85,12 @@ func (r *Roster) round(epoch int64) *round {
 	return o
 }
 
+// viewOf returns a view that the caller must not change.
 func viewOf(t *total.Total) *view {
-	t = t.AsMade()
+	return total.Derived(t, 0, func() *view { return decodeView(t.AsMade()) })
+}
+
+func decodeView(t *total.Total) *view {
 	v := &view{total: t, rows: t.Regions(), census: t.Census(), strangers: t.HearsStrangers()}
 	if t.HasRest() {
 		v.fleet, v.census = v.census[0], v.census[1:]
@@ -119,6 +123,10 @@ func (r *Roster) view(t *total.Total) *view {
 		return r.views[at]
 	}
 	v, near := viewOf(t), r.round(t.Epoch).lines.around(r.self.Region)
+	if t.HasRest() {
+		v = new(*v)
+		v.rows, v.census = slices.Clone(v.rows), slices.Clone(v.census)
+	}
 	for _, l := range r.round(t.Epoch).lines.list {
 		if t.HasRest() && (near.has(r.self.Region, l.id) || r.follows(l.id)) {
 			v.add(l)
@@ -363,13 +371,15 @@ func (r *Roster) Least(t *total.Total, earlier []total.Region) (least []total.Re
 	if r.IsWide() || t.HasRest() {
 		return r.leastOfFleet(v, earlier)
 	}
-	for _, f := range r.list {
+	var absent total.Count
+	for i := range r.list {
+		f := &r.list[i]
 		for len(census) > 0 && census[0].Name < f.Name {
 			census = census[1:]
 		}
-		c, nodes := total.Count{}, f.Expected
+		c, nodes := &absent, f.Expected
 		if len(census) > 0 && census[0].Name == f.Name {
-			c, census = census[0], census[1:]
+			c, census = &census[0], census[1:]
 		}
 		if c.Lacking == 0 {
 			nodes = places(f.Count) // The names are back.
