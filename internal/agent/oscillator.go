@@ -20,9 +20,9 @@ const (
 // oscillator tells how far NTP has slewed the monotonic clock, and the wall clock with it.
 type oscillator struct{ nextReading, gained atomic.Int64 }
 
-func (o *oscillator) slewed(now time.Duration) time.Duration {
+func (o *oscillator) slewed(now time.Duration, mono func() time.Duration) time.Duration {
 	if int64(now) >= o.nextReading.Load() {
-		before, raw, after := quiet.Clock(unix.CLOCK_MONOTONIC), quiet.Clock(unix.CLOCK_MONOTONIC_RAW), quiet.Clock(unix.CLOCK_MONOTONIC)
+		before, raw, after := mono(), quiet.Clock(unix.CLOCK_MONOTONIC_RAW), mono()
 		if after-before < slowReading {
 			o.gained.Store(int64(before - raw))
 			o.nextReading.Store(int64(now + readOscillatorEvery))

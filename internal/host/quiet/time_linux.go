@@ -2,6 +2,7 @@ package quiet
 
 import (
 	"os"
+	"sync"
 	"syscall"
 	"time"
 	"unsafe"
@@ -29,6 +30,10 @@ func SlowMonitor() {
 type Timer struct {
 	file *os.File
 	raw  syscall.RawConn
+
+	mu sync.Mutex
+	// due is zero unless the timer is set. It is no later than the kernel's expiry, so that need not be read.
+	due time.Time
 }
 
 // NewTimer returns a timer that is not set. It calls fire on a goroutine of its own, one call at a time.
@@ -40,23 +45,31 @@ func NewTimer(fire func()) (*Timer, error) {
 	t := &Timer{file: os.NewFile(uintptr(fd), "timer")}
 	t.raw, _ = t.file.SyscallConn() // fails only for a nil file
 	go func() {
-		for t.raw.Read(expired) == nil {
+		for t.raw.Read(t.expired) == nil {
 			fire()
 		}
 	}()
 	return t, nil
 }
 
-func expired(fd uintptr) bool {
-	var times uint64
-	_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&times)), unsafe.Sizeof(times))
-	return errno == 0
+func (t *Timer) expired(uintptr) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.due.IsZero() || time.Now().Before(t.due) {
+		return false
+	}
+	t.due = time.Time{}
+	return true
 }
 
 // Reset makes the timer fire once after d, and not at the time that it was set to before.
 func (t *Timer) Reset(d time.Duration) {
-	const longest = 1 << 30 * time.Second                                               // fits a 32-bit Timespec
-	when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(min(max(d, 1), longest)))} // Zero would mean never.
+	const longest = 1 << 30 * time.Second // fits a 32-bit Timespec
+	d = min(max(d, 1), longest)           // Zero would mean never.
+	when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.due = time.Now().Add(d)
 	// This fails only once the timer is closed.
 	_ = t.raw.Control(func(fd uintptr) {
 		_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, fd, 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0)
