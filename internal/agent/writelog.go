@@ -94,20 +94,32 @@ func (l *writeLog) run() {
 		}
 	}()
 	for last := false; !last; l.sync() {
-		select {
-		case <-l.Unsynced:
-			select {
-			case <-time.After(wal.SyncEvery):
-			case <-l.Urgent:
-			case <-l.agent.stopping:
-			case <-done:
-			}
-		case <-l.Urgent:
-		case <-done:
-		}
+		l.awaitWork()
 		last = isClosed(done)
 	}
 	l.dir.Close()
+}
+
+// awaitWork returns when the next sync is due.
+func (l *writeLog) awaitWork() {
+	var stopping <-chan struct{}
+	var gathered, tidy <-chan time.Time
+	for unsynced, untidy := l.Unsynced, l.Untidy; ; stopping = l.agent.stopping {
+		select {
+		case <-unsynced:
+			unsynced, gathered = nil, time.After(wal.SyncEvery)
+			continue
+		case <-untidy:
+			untidy, tidy = nil, time.After(wal.TidyAfter(l.agent.cfg.Epoch))
+			continue
+		case <-gathered:
+		case <-tidy:
+		case <-stopping:
+		case <-l.Urgent:
+		case <-l.agent.done:
+		}
+		return
+	}
 }
 
 func (l *writeLog) sync() {

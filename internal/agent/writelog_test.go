@@ -5,7 +5,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"peerstat/api"
 	"peerstat/internal/base/disk"
@@ -51,6 +54,46 @@ func TestAHungDiskHoldsUpOneReceiptAndIsUsedAgain(t *testing.T) {
 	testtool.Eventually(t, func() (bool, string) {
 		return write(1, true).Saved && write(1, false).Logged, "the disk is not used again"
 	})
+}
+
+// countingDir counts syncs.
+type countingDir struct {
+	disk.Dir
+	syncs *atomic.Int32
+}
+
+func (d countingDir) Sync(name string) error {
+	d.syncs.Add(1)
+	return d.Dir.Sync(name)
+}
+
+func TestACheckpointWaitsHalfAnEpochForASyncButHoldsUpNoEntry(t *testing.T) {
+	for _, epoch := range []time.Duration{2 * time.Second, 10 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			a := &Agent{notices: newNotices(slog.New(slog.DiscardHandler)), cfg: Config{Epoch: epoch}, done: make(chan struct{})}
+			dir := countingDir{new(disktest.Disk).Dir("log"), new(atomic.Int32)}
+			l := &writeLog{Log: wal.New(dir), agent: a, path: "log", dir: store.NewDir("log"), ended: make(chan struct{})}
+			go l.run()
+			defer close(a.done)
+			want := func(after time.Duration, syncs int32) {
+				t.Helper()
+				time.Sleep(after)
+				if synctest.Wait(); dir.syncs.Load() != syncs {
+					t.Errorf("with epochs of %v there have been %d syncs, want %d", epoch, dir.syncs.Load(), syncs)
+				}
+			}
+			l.Checkpoint("s", 1, []byte("row"))
+			want(epoch/2-1, 0)
+			want(1, 1)
+
+			l.Checkpoint("s", 2, []byte("row"))
+			want(time.Millisecond, 1)
+			entry := l.Append("s", 3, []byte("write"))
+			want(wal.SyncEvery, 3) // one for each file
+			testtool.Must(t, entry.Synced.Err())
+			want(epoch, 3)
+		})
+	}
 }
 
 func TestTheLogOfAnotherFleetIsLeftAlone(t *testing.T) {

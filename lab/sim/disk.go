@@ -113,6 +113,11 @@ func (m *machine) tendLog() {
 		m.syncAt = min(m.syncAt, m.shard.now+wal.SyncEvery)
 	default:
 	}
+	select {
+	case <-m.log.Untidy:
+		m.syncAt = min(m.syncAt, m.shard.now+wal.TidyAfter(m.shard.world.s.Calendar().Length))
+	default:
+	}
 }
 
 // closeLog ends the process's use of its files. As in the agent, a clean stop syncs them.

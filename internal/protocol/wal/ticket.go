@@ -59,13 +59,17 @@ func (l *Log) Barrier() Ticket {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return Ticket{Needless.Written, l.nextSync()}
+	return Ticket{Needless.Written, l.nextSync(l.Unsynced)}
 }
 
-func (l *Log) nextSync() *Outcome {
+// nextSync asks for a Sync by one of the tokens.
+func (l *Log) nextSync(token chan struct{}) *Outcome {
 	if l.next.Synced == nil {
-		l.next.Synced = newOutcome()
-		signal(l.Unsynced)
+		l.next.Synced, l.askedBy = newOutcome(), nil
+	}
+	if l.askedBy != l.Unsynced {
+		l.askedBy = token
+		signal(token)
 	}
 	return l.next.Synced
 }

@@ -29,6 +29,10 @@ import (
 // SyncEvery is how long a host lets entries gather before it calls Sync, so that each is synced within a second.
 const SyncEvery = 500 * time.Millisecond
 
+// TidyAfter returns how long checkpoints and drops wait to share an entry's Sync. No receipt depends on them.
+// It is under an epoch, since a log that lacks two closes may be taken for an old copy.
+func TidyAfter(epoch time.Duration) time.Duration { return min(epoch/2, 5*time.Second) }
+
 const (
 	format = 1
 	// segmentBytes is the size at which a file of entries is ended. It bounds the memory that recovery needs.
@@ -57,7 +61,8 @@ type Log struct {
 	dir disk.Dir
 	// Unflushed and Unsynced hold a token when Flush or Sync has work to do.
 	// Urgent holds one when Sync should not wait for more entries, because a snapshot is in memory alone or someone has called Hurry.
-	Unflushed, Unsynced, Urgent chan struct{}
+	// Untidy holds one in place of Unsynced if the work is a checkpoint or a drop.
+	Unflushed, Unsynced, Urgent, Untidy chan struct{}
 	// flushing and syncing let one of each run at a time. Neither is taken while mu is held.
 	flushing, syncing sync.Mutex
 
@@ -68,6 +73,8 @@ type Log struct {
 	// next is the ticket of the entries in queue. Its outcomes are made when first needed.
 	next           Ticket
 	queued, logged int
+	// askedBy is the most urgent token that has asked for next.Synced.
+	askedBy chan struct{}
 	// snapshots are yet to be written, the oldest first, and drops yet to be removed.
 	snapshots, drops []*snapshot
 	note             *note
@@ -114,7 +121,8 @@ type snapshot struct {
 
 // New returns an empty log. With a nil folder it keeps nothing.
 func New(dir disk.Dir) *Log {
-	return &Log{dir: dir, Unflushed: make(chan struct{}, 1), Unsynced: make(chan struct{}, 1), Urgent: make(chan struct{}, 1)}
+	token := func() chan struct{} { return make(chan struct{}, 1) }
+	return &Log{dir: dir, Unflushed: token(), Unsynced: token(), Urgent: token(), Untidy: token()}
 }
 
 // Hurry asks the host to call Sync at once.
@@ -145,7 +153,7 @@ func (l *Log) Append(stream string, number uint64, parts ...[]byte) Ticket {
 	// No entry follows several checkpoints, since damage to those would hide how many numbers they had.
 	s := l.segmentFor(stream, number, func(s *segment) bool { return s.first == s.last || s.lastEntry == s.last })
 	s.lastEntry, s.entryBytes = number, s.entryBytes+l.queueFrame(s, number, parts)
-	return l.ticket()
+	return Ticket{l.nextFlush(), l.nextSync(l.Unsynced)}
 }
 
 // Checkpoint queues data, given in parts, which it copies. That stands for a stream's entries up to the number that was left out.
@@ -159,7 +167,8 @@ func (l *Log) Checkpoint(stream string, through uint64, parts ...[]byte) (isSmal
 	s := l.segmentFor(stream, through, func(s *segment) bool { return s.entryBytes < fewEntryBytes })
 	l.queueFrame(s, through, append([][]byte{binary.AppendUvarint([]byte(checkpointMark), through)}, parts...))
 	s.checkpoint = through
-	l.ticket()
+	l.nextFlush()
+	l.nextSync(l.Untidy)
 	entryBytes := 0
 	for _, o := range l.segments {
 		if o.stream == stream {
@@ -212,13 +221,12 @@ func (l *Log) queueFrame(s *segment, number uint64, parts [][]byte) int {
 	return size
 }
 
-// ticket returns that of the queued frames.
-func (l *Log) ticket() Ticket {
+func (l *Log) nextFlush() *Outcome {
 	if l.next.Written == nil {
 		l.next.Written = newOutcome()
 		signal(l.Unflushed)
 	}
-	return Ticket{l.next.Written, l.nextSync()}
+	return l.next.Written
 }
 
 // Snapshot queues data, given in parts, that stands for a stream's entries up to a number, and for its earlier snapshots.
@@ -227,20 +235,20 @@ func (l *Log) ticket() Ticket {
 // With the number 0 it is an index: something derived from the entries of other streams. An index is written
 // before any later snapshot removes those entries. If it cannot be, the old one is removed, as it would be out of date.
 func (l *Log) Snapshot(stream string, through uint64, parts ...[]byte) {
-	l.enqueue(&l.snapshots, &snapshot{stream, through, parts})
+	l.enqueue(&l.snapshots, &snapshot{stream, through, parts}, l.Unsynced)
 	l.Hurry()
 }
 
 // Drop queues the removal of all of a stream. A power cut may bring any of its files back.
-func (l *Log) Drop(stream string) { l.enqueue(&l.drops, &snapshot{stream: stream}) }
+func (l *Log) Drop(stream string) { l.enqueue(&l.drops, &snapshot{stream: stream}, l.Untidy) }
 
-func (l *Log) enqueue(queue *[]*snapshot, s *snapshot) {
+func (l *Log) enqueue(queue *[]*snapshot, s *snapshot, token chan<- struct{}) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.dir != nil {
 		l.snapshots = slices.DeleteFunc(l.snapshots, func(old *snapshot) bool { return old.stream == s.stream })
 		*queue = append(*queue, s)
-		signal(l.Unsynced)
+		signal(token)
 	}
 }
 
