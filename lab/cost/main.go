@@ -3,10 +3,13 @@
 //	go run ./lab/cost OLD_PROGRAM NEW_PROGRAM...
 //
 // Each program gets a fleet of its own, and the fleets run side by side, so that a busy host slows all alike.
+// With -cores 1,2 each is packed on one core, as on the dense day, and its wait shows what the close costs.
 // Every agent takes one write in each epoch of 10 s, and serves one watcher.
 package main
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"flag"
 	"fmt"
@@ -15,7 +18,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"text/tabwriter"
 	"time"
 
@@ -33,11 +38,12 @@ var (
 	agents = flag.Int("agents", 60, "agents in each fleet")
 	warmUp = flag.Int("warm-up", 6, "epochs before the first that is measured")
 	epochs = flag.Int("epochs", 6, "epochs to measure; some work comes once in six")
+	cores  = flag.String("cores", "", "a comma-separated `list` of cores, which the fleets get one each, in turn")
 )
 
 func main() {
 	if flag.Parse(); flag.NArg() == 0 || *agents < 1 || *epochs < 1 {
-		log.Fatal("usage: cost [-agents N] [-warm-up N] [-epochs N] PROGRAM...")
+		log.Fatal("usage: cost [-agents N] [-warm-up N] [-epochs N] [-cores LIST] PROGRAM...")
 	}
 	if err := run(flag.Args()); err != nil {
 		log.Fatal(err)
@@ -57,6 +63,9 @@ func run(programs []string) error {
 	fleets := make([]*fleet, len(programs))
 	for i, program := range programs {
 		fleets[i] = &fleet{program: program}
+		if list := strings.Split(*cores, ","); *cores != "" {
+			fleets[i].pin = []string{"taskset", "-c", list[i%len(list)]}
+		}
 		defer fleets[i].kill()
 	}
 	for nth := range *agents {
@@ -95,6 +104,9 @@ func measure(fleets []*fleet) error {
 		}
 		time.Sleep(time.Until(opens.Add(writeAfter)))
 		for _, f := range fleets {
+			if nth >= 0 {
+				f.waits = append(f.waits, time.Unix(0, f.lastEvent.Load()).Sub(opens))
+			}
 			if err := f.write(); err != nil {
 				return fmt.Errorf("%s: %w", f.program, err)
 			}
@@ -120,11 +132,13 @@ func measureClose(fleets []*fleet, at time.Time) {
 
 func report(fleets []*fleet) error {
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "For each agent and epoch\tCPU, ms\tIn the first second\tWake-ups\tPrivate MB")
+	fmt.Fprintln(table, "For each agent and epoch\tCPU, ms\tIn the first second\tWake-ups\tPrivate MB\tSlowest wait, ms: median; worst epoch")
 	n := float64(*agents * *epochs)
 	for _, f := range fleets {
-		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f\t%.1f\n", f.program, 1000*f.used.Seconds()/n,
-			1000*f.usedAtCloses.Seconds()/float64(*agents*f.closes), float64(f.woken)/n, f.privateBytes()/1e6/float64(*agents))
+		slices.Sort(f.waits)
+		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t%.0f\t%.1f\t%d; %d\n", f.program, 1000*f.used.Seconds()/n,
+			1000*f.usedAtCloses.Seconds()/float64(*agents*f.closes), float64(f.woken)/n, f.privateBytes()/1e6/float64(*agents),
+			f.waits[len(f.waits)/2].Milliseconds(), slices.Max(f.waits).Milliseconds())
 	}
 	return table.Flush()
 }
@@ -133,16 +147,21 @@ type fleet struct {
 	program     string
 	processes   []*launch.Process
 	seeds, urls []string
+	// pin is the command that keeps the agents on their core, if any.
+	pin []string
+	// lastEvent is when any watcher last got an answer, in Unix nanoseconds.
+	lastEvent atomic.Int64
 	// These are of the measured epochs.
 	used, usedAtCloses time.Duration
 	closes             int
 	woken              int64
+	waits              []time.Duration
 }
 
 // start adds an agent and its watcher.
 func (f *fleet) start(agent launch.Agent) error {
 	agent.Join = f.seeds
-	p, err := launch.Start(launch.Command(0, append([]string{f.program, "agent"}, agent.Flags()...)...), io.Discard)
+	p, err := launch.Start(launch.Command(0, slices.Concat(f.pin, []string{f.program, "agent"}, agent.Flags())...), io.Discard)
 	if err != nil {
 		return err
 	}
@@ -160,7 +179,11 @@ func (f *fleet) start(agent launch.Agent) error {
 	}
 	go func() {
 		defer stream.Body.Close()
-		_, _ = io.Copy(io.Discard, stream.Body) // It ends with the agent.
+		for lines := bufio.NewScanner(stream.Body); lines.Scan(); { // It ends with the agent.
+			if bytes.HasPrefix(lines.Bytes(), []byte("data:")) {
+				f.lastEvent.Store(time.Now().UnixNano())
+			}
+		}
 	}()
 	return nil
 }
