@@ -193,7 +193,7 @@ func stateHome() string {
 func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	hangups := hangup.Signals()
 	signal.Ignore(syscall.SIGPIPE) // the node outlives whatever reads its log
-	tuneRuntime()
+	tuneRuntime(o.agent.Epoch)
 	if !o.profiles {
 		runtime.MemProfileRate = 0 // the samples take memory, and nobody could read them
 	}

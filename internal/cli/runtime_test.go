@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"testing"
 	"time"
+
+	"peerstat/internal/base/clock"
 )
 
 const mb = 1 << 20
@@ -34,19 +36,39 @@ func TestTheHeapsRoomFollowsItsGarbage(t *testing.T) {
 		name            string
 		perMinute, live uint64
 		percent         int
+		lasts           time.Duration // with 3 MB of room
 	}{
-		{"a quiet leaf", mb, mb, leastGC},
-		{"a leaf amid crashes", 3 * mb, mb, 75},
-		{"a parent", 30 * mb, mb, 100},
-		{"a reader of many series", 30 * mb, 16 * mb, leastGC},
-		{"a flood of writes", 60_000 * mb, mb, 600},
-		{"a quiet leaf again", mb, mb, leastGC},
+		{"a quiet leaf", mb, mb, 100, time.Minute},
+		{"a leaf amid crashes", 3 * mb, mb, 100, 30 * time.Second},
+		{"a parent", 30 * mb, mb, 100, 3 * time.Second},
+		{"a reader of many series", 30 * mb, 16 * mb, leastGC, 3 * time.Second},
+		{"a flood of writes", 60_000 * mb, mb, 600, 0},
+		{"a quiet leaf again", mb, mb, 100, time.Minute},
 	} {
 		for range 60 * 20 {
 			g.add(c.perMinute/60, time.Second)
 		}
 		if got := g.percent(c.live); got < c.percent-1 || got > c.percent {
 			t.Errorf("%s gets %d%%, want %d%%", c.name, got, c.percent)
+		}
+		if got := g.lasts(3 * mb).Round(time.Second); got != c.lasts {
+			t.Errorf("%s is collected after %v, want %v", c.name, got, c.lasts)
+		}
+	}
+}
+
+func TestNoCollectionIsPlannedNearACloseOrLaterThanAsked(t *testing.T) {
+	for _, c := range []struct{ epoch, before, after time.Duration }{
+		{time.Second, 100 * time.Millisecond, 300 * time.Millisecond},
+		{10 * time.Second, time.Second, 3 * time.Second},
+		{time.Hour, time.Second, 3 * time.Second},
+	} {
+		epochs := clock.Epochs{Length: c.epoch}
+		for at := epochs.Close(100) - 10*time.Second; at < epochs.Close(100)+10*time.Second; at += 7 * time.Millisecond {
+			got := clearOfCloses(epochs, at)
+			if since := got % c.epoch; since < c.after || since > c.epoch-c.before || got > at || got < at-10*c.before {
+				t.Fatalf("with epochs of %v, %v becomes %v", c.epoch, at, got)
+			}
 		}
 	}
 }
