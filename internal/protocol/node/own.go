@@ -126,6 +126,21 @@ func (n *Node) stepBook() time.Duration {
 	if n.exit.Stopping() {
 		n.book.Stop()
 	}
+	if until := n.rowsWaitUntil(); n.now.Mono < until {
+		return min(next, until)
+	}
 	n.book.Step()
 	return next
+}
+
+// strainedRowsWait is how long after a close a strained node makes its rows. They do not leave it until 2 s after,
+// so the CPU goes to the answer first. A crash meanwhile loses no write, but marks the closed epoch incomplete.
+const strainedRowsWait = 1500 * time.Millisecond
+
+// rowsWaitUntil returns when the node may make its rows of the last close.
+func (n *Node) rowsWaitUntil() time.Duration {
+	if !n.link.Strained() || n.exit.Stopping() {
+		return 0
+	}
+	return n.now.MonoAt(n.epochs.Open(n.calendar.open) + min(strainedRowsWait, n.cfg.Epoch/6))
 }
