@@ -10,6 +10,7 @@ import (
 )
 
 // rowsSyncedAfter is how long a change to the rows takes to reach the disk. It is twice the agent's delay.
+// One that can wait takes settle.PromptWithin, unless a later one takes it along.
 const rowsSyncedAfter = 2 * time.Second
 
 // rowFiles is a machine's store of settlement's rows.
@@ -21,7 +22,7 @@ type rowFiles struct {
 }
 
 type replacedRow struct {
-	at time.Duration
+	syncedBy time.Duration
 	settle.Row
 }
 
@@ -67,12 +68,20 @@ func (f *rowFiles) note(key settle.Key) {
 	f.sync()
 	was, _ := f.Get(key)
 	was.Key = key
-	f.unsynced = append(f.unsynced, replacedRow{f.machine.shard.now, was})
+	wait := rowsSyncedAfter
+	if key.CanWait() {
+		wait = settle.PromptWithin
+	}
+	by := f.machine.shard.now + wait
+	for i := len(f.unsynced) - 1; i >= 0 && f.unsynced[i].syncedBy > by; i-- {
+		f.unsynced[i].syncedBy = by
+	}
+	f.unsynced = append(f.unsynced, replacedRow{by, was})
 }
 
 // sync forgets the changes that have reached the disk.
 func (f *rowFiles) sync() {
-	for len(f.unsynced) > 0 && f.unsynced[0].at <= f.machine.shard.now-rowsSyncedAfter {
+	for len(f.unsynced) > 0 && f.unsynced[0].syncedBy <= f.machine.shard.now {
 		f.unsynced[0], f.unsynced = replacedRow{}, f.unsynced[1:]
 	}
 }

@@ -24,6 +24,8 @@ import (
 const (
 	// writeAfter is how long a change waits for others to share its sync, and retryAfter how long after a failure.
 	writeAfter, retryAfter = time.Second, 5 * time.Second
+	// Up to gatherBytes of rows that CanWait do so for gatherFor. As a rule they then share the sync of an epoch's answer.
+	gatherFor, gatherBytes = settle.PromptWithin / 2, 64 << 10
 	// With so many bytes unwritten, CatchUp waits, the store is settle.Behind, and it is settle.Full.
 	catchUpBytes, behindBytes, fullBytes = 8 << 20, 32 << 20, 48 << 20
 )
@@ -58,6 +60,8 @@ type Store struct {
 	waiting              int
 	due                  bool
 	closed               bool
+	// gathering is the timer of the write that is due, while all its changes can wait.
+	gathering *time.Timer
 	// waitingSince is no later than the oldest unwritten change.
 	waitingSince time.Time
 	// behind lasts until a write succeeds. Otherwise a node with a full disk would be a keeper again as soon as it had given its rows away.
@@ -162,18 +166,28 @@ func (s *Store) change(row *settle.Row, cost uint32) {
 	s.waiting += memoryOf(row) - memoryOf(s.unwritten[row.Key])
 	s.unwritten[row.Key] = row
 	s.changed.Add(1)
+	if row.CanWait() && s.waiting < gatherBytes {
+		s.gathering = cmp.Or(s.gathering, s.writeIn(gatherFor))
+		return
+	}
+	if s.gathering != nil && s.gathering.Stop() {
+		s.due = false
+	}
+	s.gathering = nil
 	s.writeIn(writeAfter)
 }
 
-func (s *Store) writeIn(wait time.Duration) {
-	if !s.due && !s.closed {
-		s.due = true
-		time.AfterFunc(wait, func() {
-			s.writing.Lock()
-			defer s.writing.Unlock()
-			s.writeAgain(s.write(false))
-		})
+// writeIn returns nil if a write is due already.
+func (s *Store) writeIn(wait time.Duration) *time.Timer {
+	if s.due || s.closed {
+		return nil
 	}
+	s.due = true
+	return time.AfterFunc(wait, func() {
+		s.writing.Lock()
+		defer s.writing.Unlock()
+		s.writeAgain(s.write(false))
+	})
 }
 
 // Get implements settle.Store.
@@ -262,7 +276,7 @@ func (s *Store) writeUpTo(changes uint64) error {
 func (s *Store) writeAgain(failure error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch s.due = false; {
+	switch s.due, s.gathering = false, nil; {
 	case failure != nil:
 		s.writeIn(retryAfter)
 	case len(s.unwritten) > 0:

@@ -60,6 +60,9 @@ const (
 // PromptWithin is well under unprovenBeats.
 const PromptWithin = 2 * beat
 
+// CanWait reports whether a store may take most of PromptWithin to save a row. An epoch's answer is in no write log, so it cannot.
+func (k Key) CanWait() bool { return k.Level != Answer && k.Level != Live }
+
 // Memory is a Store with no disk. The zero value is empty, and has no ceiling.
 type Memory struct {
 	// Ceiling, if not zero, is the bytes of bodies above which there is an Excess.
