@@ -36,7 +36,7 @@ const (
 
 var (
 	agents = flag.Int("agents", 60, "agents in each fleet")
-	warmUp = flag.Int("warm-up", 6, "epochs before the first that is measured")
+	warmUp = flag.Int("warm-up", 8, "epochs before the first that is measured; a start leaves work for over a minute")
 	epochs = flag.Int("epochs", 6, "epochs to measure; some work comes once in six")
 	cores  = flag.String("cores", "", "a comma-separated `list` of cores, which the fleets get one each, in turn")
 )

@@ -1,6 +1,6 @@
 // Package rowstore keeps settlement's rows on disk.
 //
-// Changes wait in memory, and one goroutine writes them a moment later, so a disk that is slow to sync holds up nobody.
+// Changes wait in memory, and one goroutine writes them within seconds, so a disk that is slow to sync holds up nobody.
 // They go to a short journal first (journal.go). From there rows move to bbolt files,
 // one for each day and kind of row (files.go). Damage then costs one file at most, and
 // the room of a day that has expired goes back to the disk.

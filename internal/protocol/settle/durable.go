@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A keeper replies at once, and writes the rows a moment later. That is safe while their sender has them too, since it checks a keeper
+// A keeper replies at once, and writes the rows within seconds. That is safe while their sender has them too, since it checks a keeper
 // that has restarted. A sender that is to give up its copy needs more: a proof that they are on the keeper's disk. Time alone is none.
 
 const (
