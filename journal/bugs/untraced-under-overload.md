@@ -32,6 +32,8 @@ None of these has a test yet.
 
 **Repeated on real agents, and not mended:**
 
+- If most of a fleet stops cleanly and boots inside a cut, both sides call an old minute final, each with only its own dated writes. A majority leaves out stopped nodes. To count them would keep eight days of windows open after any large scale-in, and totals do not say which of them are still awaited.
+- If a whole fleet restarts with its clocks three minutes behind, final minutes grow while `amended` stays 0, and one stays owed. A site that does so inside a cut, back into the fleet's first minute, is counted twice there.
 - With 16 MiB of history and 13 MB of rows a minute, minutes are evicted before they settle, and never turn final.
 
 **Seen once, with the present rule for windows:**

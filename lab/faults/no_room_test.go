@@ -137,3 +137,40 @@ func TestANamesakeIsStillAwaitedAfterARestartOnAFullDisk(t *testing.T) {
 	}
 	w.expectOwed(w.writeWatching(4*time.Minute)-2*time.Minute, 1)
 }
+
+// A full disk costs the log its table, so the next process has only the folder's note to tell it that the silence was its own.
+func TestTheMinutesOfACutAreFinalAfterARestartOnAFullDisk(t *testing.T) {
+	each(t, map[string]bool{"a crash": true, "a stop": false}, func(t *testing.T, crashes bool) {
+		f, disks := onFillingDisks(t, 6)
+		w, site := &writers{f, map[int64]int{}}, []int{4, 5}
+		w.until(w.midway(5))
+		from := w.writeFor(time.Minute)
+		heal := w.Cut(scenario.Nodes(site...))
+		for _, m := range site {
+			w.Disk(m).Fail(syscall.ENOSPC)
+			disks[m].fill(1 << 20)
+		}
+		w.writeFor(70 * time.Second)
+		for _, m := range site {
+			if crashes {
+				w.Kill(m)
+			} else {
+				w.Stop(m)
+			}
+		}
+		w.until(w.Now() + 25*time.Second)
+		for _, m := range site {
+			disks[m].crash()
+			w.Start(m, scenario.SameDisk)
+		}
+		w.until(w.Now() + 2*time.Second)
+		heal()
+		for _, m := range site {
+			w.Disk(m).Fail(nil)
+			disks[m].before = nil
+		}
+		if awaited := w.openMinutes(from, w.writeFor(5*time.Minute)-2*time.Minute); len(awaited) > 0 {
+			t.Errorf("windows still wait for %v", awaited)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/settle/body"
 )
 
 // A log on a full disk falls behind its own processes, and so looks like an old copy, whose original may still run.
@@ -73,6 +74,15 @@ func (b *Book) saveLife() {
 		note = binary.BigEndian.AppendUint32(note, disk)
 	}
 	b.log.Note(lifeNote, binary.BigEndian.AppendUint64(note, uint64(l.until)))
+}
+
+// makeUpFor is for the folder's last process, whose full disk has cost the log its table. Of the epochs that neither the log
+// nor the keepers have, nothing more can come.
+func (b *Book) makeUpFor(t body.Tenure) {
+	if n := &b.namesakes; n.others == nil && b.host.Names.Knows(b.open-1) && !slices.Contains(n.takenOver, t.Disk) {
+		n.takenOver = append(n.takenOver, t.Disk)
+		b.makeUp(max(t.Last, b.check.logEnd)+1, b.check.firstEpoch-1)
+	}
 }
 
 // covers reports whether a process that was seen in some epoch is taken for one of the folder's.
