@@ -3,6 +3,8 @@ package rollcall
 import (
 	"slices"
 	"time"
+
+	"peerstat/internal/protocol/engine"
 )
 
 // expectChildren ties the node to its children and mates of the last epoch.
@@ -60,6 +62,13 @@ func (r *round) waitsFor(t *tie) bool {
 	height := t.heard.height
 	if t.isMate() {
 		height = 0
+	}
+	// A node that stood in for a parent has lost some children without a word. It must not outwait its own parents for those.
+	if l := r.ladder; r.lane == engine.Headline && len(l.parents) > 0 && t.Reachable() {
+		if l.isLeaf() && len(l.mates) == 0 && !t.heard.any() {
+			return false
+		}
+		height = min(height, max(l.height()-1, 0))
 	}
 	wait := r.wait(patience+time.Duration(height)*perLevel, 3+height)
 	return !r.alarm.reached(r.start()+max(t.heard.lag, 0)+wait) && !r.bag.holdsMostOf(t.usual)
