@@ -1,6 +1,7 @@
 package rollcall
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -70,6 +71,11 @@ func (r *round) waitsFor(t *tie) bool {
 		}
 		height = min(height, max(l.height()-1, 0))
 	}
-	wait := r.wait(patience+time.Duration(height)*perLevel, 3+height)
-	return !r.alarm.reached(r.start()+max(t.heard.lag, 0)+wait) && !r.bag.holdsMostOf(t.usual)
+	due := r.start() + max(t.heard.lag, 0) + r.wait(patience+time.Duration(height)*perLevel, 3+height)
+	// Two gateways bring the same regions at about the same time. The second adds only its own part, which is worth a few tries.
+	if len(t.usual) > 1 && mostOf(r.bag.common(t.usual), nodesIn(t.usual)) {
+		t.coveredAt = cmp.Or(t.coveredAt, r.now())
+		due = min(due, t.coveredAt+r.wait(perLevel, 3))
+	}
+	return !r.alarm.reached(due) && !r.bag.holdsMostOf(t.usual)
 }
