@@ -32,6 +32,7 @@ These decisions shape the rest.
 | [stars-and-slow-paths](stars-and-slow-paths.md) | Why did stars, gateways and slow chains lose epochs? |
 | [the-mass-stall](the-mass-stall.md) | Who needs which rolls, and why did a stall of 100,000 nodes end short? |
 | [the-first-answer](the-first-answer.md) | How soon can an answer count every prompt node, and where did the time go? |
+| [the-tail](the-tail.md) | Why did a large fleet wait 2 s for its first answer, and when may a parent be replaced at once? |
 | [thousands-of-sites](thousands-of-sites.md) | How does a fleet have more regions than a node can know, and what still grows with them? |
 | [where-the-time-goes](where-the-time-goes.md) | In which phase do 20,000 and 200,000 real agents wait, and why are the last ones last? |
 | [the-full-size](the-full-size.md) | What grew faster than the fleet on the way to 200,000 nodes? |

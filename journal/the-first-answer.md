@@ -1,7 +1,7 @@
 # The wait for the first answer
 
 *First* is the wait of the slowest 1% for an answer that counts every prompt node. Its target is 1 s at 200,000 nodes, where it was 1.9 s.
-**None of the changes below is in the product.** They are commit caf1571a, which was taken out again because it made overload worse.
+**None of the changes below is in the product.** They are commit caf1571a, which was taken out again because it made overload worse. [the-tail](the-tail.md) has what shipped later.
 
 Figures are simulated, with `--cost 100us --batch`, unless they say otherwise. Trials used a lighter simulator, with contacts filled in and no settlement.
 

@@ -12,7 +12,7 @@ import (
 
 // One late node makes the whole fleet wait, so a large fleet's wait is set by its rarest faults: clusters that lose both parents at
 // a close. The large day gives a small fleet as many of those as LargeFleet nodes have on the real day.
-// It lacks their deeper tree, and the worst luck among their single faults.
+// It lacks their deeper tree, and the worst luck among their single faults. See journal/the-tail.md.
 
 const (
 	// LargeFleet is the size that the large day stands for.
