@@ -30,7 +30,7 @@ The second row was not known before. It also defeated the first cure, which repl
 ## The rule
 
 Lateness is a guess at how long an answer may still take. A probe measures it. Once a parent is in doubt, its child probes those next in line, as it did for the best parent alone.
-If one answers, no queue at the node or on its link explains the silence. The parent is then given up after its timeout and 80 ms, whatever the lateness, and whether or not the other parent lives. TCP's RACK detects loss in the same way.
+If one answers, no queue at the node or on its link explains the silence. The parent is then given up after its timeout and 80 ms, or three round trips if that is longer, whatever the lateness, and whether or not the other parent lives. TCP's RACK detects loss in the same way.
 
 In a queue the probe waits too, so the rule needs no threshold for a calm host. A strained node sends no such probes, and keeps the long waits.
 
@@ -68,7 +68,7 @@ These were tried on fewer runs:
 
 ## Fewer bytes
 
-**The sweep.** A large total always lacks someone, so every node swept in every epoch. Once a total has nine tenths, about 256 nodes do. Searches fell from 10 datagrams a node to 2 at 2,000 nodes, and to 0.5 at 16,000.
+**The sweep.** A large total always lacks someone, so every node swept in every epoch. Once a total has nine tenths, about 256 nodes do. In epochs with no cut, searches fell from 10 datagrams a node to 2 at 2,000 nodes, and to 0.5 at 16,000.
 Fleets of up to 256 nodes are unchanged. The price is paid by a cell whose parents both die after the first total: it gets the revisions only when it checks in, at about 7 s.
 
 **Revisions.** Latecomers of a large fleet come without a lull for 3 s. The root gathered for 150, 300, 600 and 1,200 ms, and now leaves out the 600. By the timings that makes five versions at 200,000 nodes and not six, and brings the last sooner.
@@ -76,12 +76,26 @@ It was not measured at a size where it applies. Gathering for 2.4 s would save a
 
 ## Before and after
 
-RESULTS
+These have the same seeds on both sides. *After* has all that ships, but for the three round trips of a far parent.
+
+| | 3fb2ccd1 | After |
+| --- | --- | --- |
+| Bad day, 1,000 nodes, 4 runs of 24 epochs: first | 0.77 to 0.90 s | 0.62 to 0.75 s |
+| Its mean | 8.1 to 8.2 KB | 6.8 to 7.0 KB |
+| Dense: 1,872 nodes at 400 µs, 156 to a core, 10 runs: median epoch's first; whole epochs | 1.99 s; 57 of 60 | 1.80 s; 58 of 60 |
+| The median run's p99 | 3.21 s | 3.31 s |
+| Starved day, 6 runs: median epoch's first; whole epochs | 0.96 s; 42 of 48 | 0.93 s; 43 of 48 |
+| Of 1,650 fresh schedules (`mixed`, `sites` and `slow`): broke promise 3; did not converge outside its terms | 1; 1 | 0; 0 |
+
+With the three round trips, 36 queue runs had every epoch whole. Their median p99 was 1.06 s against 0.93, and their mean 6.8 KB against 6.4.
+
+The large day at 16,000 nodes ran once, for 10 epochs, with `gate` and `watch` too. First was 0.95 s, and 0.52 s at the median. The mean was 8.8 KB, and the busiest node sent 0.26 MB.
 
 ## What failed, and wrong guesses
 
 - **All the cures together were worse than `custody` alone:** 10 of 48 epochs over 1 s. Every leaf in doubt warned its whole cell, and those probes made the core late. That is how the cost of lateness was found.
-- **The rule for far or queued parents.** Those have had only two tries by their timeout. Behind the queue the median run's p99 rose from 0.93 to 1.46 s. For parents within 60 ms alone it is 1.10 s.
+- **The rule for far or queued parents.** Those have had only two tries by their timeout. Behind the queue the median run's p99 rose from 0.93 to 1.46 s.
+- **The rule only for parents within 60 ms.** That gave 1.10 s, but round trips on busy cores pass 60 ms too, and 5 of 48 epochs of the large day took over 1 s.
 - **That a node can tell a calm host from the queue run.** Parents are timed only at closes, so the queue is part of their usual round trip, and `Queueing` shows little. Options that were guarded by it did their harm anyway.
 - **`gate`, for the third time.** It is the best cure for usual epochs, and again slowed the queue run. A likely reason, not traced, is that a gateway's early offer meets the queue with a timeout that was learned without one.
 - **That both parents dying with the parts needs a watchdog.** By the odds it strikes one epoch in 30 at 200,000 nodes, but no epoch without `watch` showed it.
