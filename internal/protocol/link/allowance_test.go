@@ -348,3 +348,17 @@ func TestProbesThatWaitLeaveASearchItsTurn(t *testing.T) {
 		t.Errorf("it sent %d searches in 4 s", searches)
 	}
 }
+
+func TestAStarvedLinksBudgetGrowsWithWhatDependsOnIt(t *testing.T) {
+	for link, want := range map[Budget]int{{Nodes: 1}: 6, {Nodes: 20}: 12, {Nodes: 900}: 24, {Nodes: 1, Sole: true}: 18, {Nodes: 900, Sole: true}: 24} {
+		n, budget := newNetwork(t, ipv4), link
+		n.starve(time.Second, 3)
+		paid := 0
+		for n.a.afford(n.b.self, KindOffer, 1, &budget) {
+			paid++
+		}
+		if paid != want {
+			t.Errorf("%+v paid for %d datagrams", link, paid)
+		}
+	}
+}

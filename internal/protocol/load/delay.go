@@ -191,6 +191,9 @@ func (m *Meter) Starved() bool {
 	return now < d.punctualAt || m.Lateness() > BusyAbove || now < min(d.strainUntil[1], d.laggingUntil) && m.Lateness() > Jitter
 }
 
+// Saturated reports whether the node's own timers have lately been later than the burst at a close makes them on a host that keeps up.
+func (m *Meter) Saturated() bool { return m.Lateness() > overloaded }
+
 // BehindQueue reports whether replies have lately been far later than usual, and not steadily so, as over a link that has turned slow.
 func (m *Meter) BehindQueue() bool {
 	d := &m.delay
