@@ -219,3 +219,31 @@ func TestAnUnheardNodeStillServesAPeerThatAsks(t *testing.T) {
 		t.Errorf("it has made %d tries", tries)
 	}
 }
+
+func TestQueuesAloneEarnASecondCopyOnlyForALinkThatCarriesSeveralNodes(t *testing.T) {
+	for nodes, want := range map[int]int{1: 1, 20: 2} {
+		n, c := newNetwork(t, ipv4), &Channel{}
+		n.warm(n.b)
+		n.fate = func(_, _ *end) []time.Duration { return []time.Duration{longPath} }
+		for range 4 {
+			n.tell(c, nil)
+			n.run(time.Second)
+		}
+		n.sent, n.budget.Nodes = nil, nodes
+		n.a.Tell(c, &n.budget, KindOffer, nil, Urgent, n.now.Mono+time.Minute)
+		if n.run(time.Second); n.datagramsFrom(n.a) != want {
+			t.Errorf("an offer of %d nodes took %d datagrams", nodes, n.datagramsFrom(n.a))
+		}
+	}
+}
+
+func TestAnAcknowledgementSaysWhetherItsSenderHasSteppedAside(t *testing.T) {
+	n, c := newNetwork(t, ipv4), &Channel{}
+	for _, aside := range []bool{true, false} {
+		n.b.Aside = aside
+		n.tell(c, nil)
+		if n.run(time.Second); c.Aside != aside {
+			t.Errorf("the peer said %t, and the channel has %t", aside, c.Aside)
+		}
+	}
+}

@@ -55,3 +55,13 @@ func TestReadersThatNeverLetUpDoNotShutRowsOut(t *testing.T) {
 		t.Errorf("the rows waited for %v", took)
 	}
 }
+
+func TestAKeeperThatIsSlowToAnswerGetsFewRetriesOfRows(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.warm(n.b)
+	n.fate, n.sent = func(_, _ *end) []time.Duration { return []time.Duration{450 * ms} }, nil
+	transfer := n.a.Deliver(n.b.self, KindRows, n.message(10), Steady, n.now.Mono+5*time.Second)
+	if n.run(time.Second); !transfer.Acked() || n.datagramsFrom(n.a) > 3 {
+		t.Errorf("acknowledged: %t, after %d tries", transfer.Acked(), n.datagramsFrom(n.a))
+	}
+}
