@@ -2,6 +2,7 @@ package summary
 
 import (
 	"strings"
+	"sync/atomic"
 )
 
 // Metric is one metric's figures over all the counted nodes that reported it, whatever their labels.
@@ -22,6 +23,8 @@ type Metric struct {
 	dated       dated
 	ages        *Ages
 	ranking     *ranking // nil if no node is known by name
+	// oneUnit is set once a reader has found that the series have at most one unit. It is nil if they are few.
+	oneUnit *atomic.Bool
 }
 
 // Series is the readings that have one set of labels.
@@ -48,7 +51,9 @@ func (m *Metric) setSeries(series []Series, nodes int) {
 	for i := range series {
 		series[i].pack()
 	}
-	m.Series, m.Figures = series, totalOf(series, nodes)
+	if m.Series, m.Figures, m.oneUnit = series, totalOf(series, nodes), nil; len(series) > fewUnitChecks {
+		m.oneUnit = new(atomic.Bool)
+	}
 }
 
 // allSeries returns the series, taking readings without labels for one.

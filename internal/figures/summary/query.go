@@ -92,9 +92,8 @@ func (m *Metric) Select(ask Ask) Selection {
 
 // sort returns the series that pass, and the same again as those in no group and those of each group. It notes the folded ones.
 func (q *query) sort() (passed, other []*Series, buckets map[Labels][]*Series) {
-	all, buckets := q.metric.allSeries(), map[Labels][]*Series{}
-	for i := range all {
-		s := &all[i]
+	buckets = map[Labels][]*Series{}
+	for s := range candidates(q.metric.allSeries(), q.matchers) {
 		verdict := q.judge(s.Labels)
 		if verdict == fails {
 			continue

@@ -26,7 +26,13 @@ func (m *Metric) MixedUnits(matchers match.Set) (units []string) {
 	return units
 }
 
+// Up to fewUnitChecks series are looked through for each reader.
+const fewUnitChecks = 256
+
 func (m *Metric) hasSeveralUnits() bool {
+	if m.oneUnit != nil && m.oneUnit.Load() {
+		return false
+	}
 	first := ""
 	for i := range m.Series {
 		switch unit := m.Series[i].Labels.Get(UnitLabel); {
@@ -35,6 +41,9 @@ func (m *Metric) hasSeveralUnits() bool {
 		case unit != "" && unit != first:
 			return true
 		}
+	}
+	if m.oneUnit != nil {
+		m.oneUnit.Store(true)
 	}
 	return false
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 
 	"peerstat/internal/figures/query"
 	"peerstat/internal/host/quiet"
@@ -16,7 +18,7 @@ var readersLimit = fmt.Sprintf("%d MiB for readers' requests", maxReaderBytes>>2
 // readQuery is a local.QueryReader. Patterns take far more to compile than to send, so they take turns at that.
 // The query is charged to its connection before the turn ends, and until the request does.
 func (s *Server) readQuery(r *http.Request, extra ...string) (query.Query, error) {
-	if r.URL.Query().Has("match") {
+	if slices.ContainsFunc(r.URL.Query()["match"], func(text string) bool { return strings.Contains(text, "~") }) {
 		if !s.compiles.wait(r.Context(), 1) {
 			return query.Query{}, query.ErrBusy
 		}

@@ -60,10 +60,11 @@ func costOf(kind summary.Kind, q query.Query) int {
 func estimateCost(r reading, q query.Query) (cost int) {
 	for m := range r.Figures.Metrics() {
 		cost += costOf(m.Kind, q) + len(m.Name)
+		series := m.Candidates(q.Match)
 		if len(q.By)+len(q.Match) > 0 {
-			cost += (seriesCost + q.Match.Steps()) * len(m.Series)
+			cost += (seriesCost + q.Match.Steps()) * series
 		}
-		if groups := max(len(m.Series), 1); len(q.By) > 0 {
+		if groups := max(series, 1); len(q.By) > 0 {
 			cost += min(groups, cmp.Or(q.Top, groups)) * (costOf(m.Kind, q) + labelsCost*len(q.By))
 		}
 	}
