@@ -33,7 +33,11 @@ func Merge(parts ...Sketch) Sketch {
 		return Sketch{}
 	}
 	if total > longMerge {
-		return Sketch{sweep(make([]entry, 0, total), parts)}
+		var sum Sum
+		for _, p := range parts {
+			sum.Add(p)
+		}
+		return sum.Sketch()
 	}
 	work := borrow(2 * total)
 	defer scratch.Put(work)
@@ -82,49 +86,44 @@ func mergeTwo(dst, a, b []entry) []entry {
 	return dst
 }
 
-// sweep appends what mergeAll would return, in one pass over all the parts' keys.
-func sweep(dst []entry, parts []Sketch) []entry {
+// Sum is Merge for very many sketches, which it takes one at a time. Pruned sketches share most of their thresholds,
+// so it keeps only what all of them add at each. The zero value is empty.
+type Sum struct {
+	// rises has by how much u rises after each key, and l at it.
+	rises  []entry
+	places map[uint64]int32 // in rises, by key
+}
+
+// Add takes a sketch's readings.
+func (s *Sum) Add(part Sketch) {
+	if s.places == nil {
+		s.places = map[uint64]int32{}
+	}
+	var l uint64
+	for i, e := range part.entries {
+		next := e.l
+		if i+1 < len(part.entries) {
+			next = part.entries[i+1].u
+		}
+		at, known := s.places[e.key]
+		if !known {
+			at = int32(len(s.rises))
+			s.places[e.key], s.rises = at, append(s.rises, entry{key: e.key})
+		}
+		rise := &s.rises[at]
+		rise.u, rise.l, l = rise.u+next-e.u, rise.l+e.l-l, e.l
+	}
+}
+
+// Sketch returns the sum, and leaves s empty.
+func (s *Sum) Sketch() Sketch {
+	entries := s.rises
+	*s = Sum{}
+	slices.SortFunc(entries, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
 	var u, l uint64
-	heap := make([]remainder, 0, len(parts))
-	for _, p := range parts {
-		if len(p.entries) > 0 {
-			heap = append(heap, remainder{p.entries[0].key, 0, p.entries})
-		}
+	for i, rise := range entries {
+		l += rise.l
+		entries[i], u = entry{rise.key, u, l}, u+rise.u
 	}
-	slices.SortFunc(heap, func(a, b remainder) int { return cmp.Compare(a.key, b.key) })
-	for len(heap) > 0 {
-		key, below := heap[0].key, u
-		for len(heap) > 0 && heap[0].key == key {
-			r, e := &heap[0], heap[0].entries[0]
-			l += e.l - r.l
-			r.l, r.entries = e.l, r.entries[1:]
-			if len(r.entries) > 0 {
-				r.key, u = r.entries[0].key, u+r.entries[0].u-e.u
-			} else {
-				*r, heap, u = heap[len(heap)-1], heap[:len(heap)-1], u+e.l-e.u
-			}
-			siftDown(heap)
-		}
-		dst = append(dst, entry{key, below, l})
-	}
-	return dst
-}
-
-// remainder is the entries of a part that a sweep has yet to pass, the first one's key, and the l of the entry before.
-type remainder struct {
-	key, l  uint64
-	entries []entry
-}
-
-// siftDown restores a heap whose first key has grown.
-func siftDown(heap []remainder) {
-	for at, child := 0, 1; child < len(heap); at, child = child, 2*child+1 {
-		if child+1 < len(heap) && heap[child+1].key < heap[child].key {
-			child++
-		}
-		if heap[at].key <= heap[child].key {
-			return
-		}
-		heap[at], heap[child] = heap[child], heap[at]
-	}
+	return Sketch{entries}
 }

@@ -179,7 +179,7 @@ func (p plan) sum(parts []*Figures, disjoint bool, budget, nodes int) Figures {
 	case p.period:
 		f.prune(budget, p.nodeEpochs)
 	case p.window, p.read:
-		f.prune(readerBudget, MaxNodes)
+		f.prune(min(max(readerRoom/max(p.seriesBeside, 1), 2*seriesBudget), readerBudget), MaxNodes)
 	case !p.fleet || !isSpread:
 		f.prune(budget, nodes)
 	case listFits(s.ranks, totalList):

@@ -67,6 +67,7 @@ func (r *runs) sum(p plan, disjoint bool, nodes int) []Series {
 		r.mergePairs()
 	}
 	series := make([]Series, len(r.heads))
+	p.seriesBeside = len(series)
 	for i, head := range r.heads {
 		r.parts = r.parts[:0]
 		for at := head; at >= 0; at = r.links[at].next {

@@ -13,6 +13,8 @@ const (
 	totalList      = 400  // within which a total keeps every reading: about what its sketch would take
 	hardDataBudget = 1950 // when the others would miss the error targets
 	readerBudget   = 6000 // for what is only read, and so should lose next to nothing
+	// The series of such a metric share readerRoom, or thousands of them would pass MaxSize and fold.
+	readerRoom = 3_000_000
 	// A series with fewThresholds cannot be pruned by enough to pay for trying.
 	fewThresholds = 128
 )
@@ -101,17 +103,29 @@ func (s *spread) unpack() digest { return s }
 
 func (*spread) merge(parts []*Figures) digest { return sumSpreads(parts) }
 
+// Of more than fewParts spreads, only one at a time is unpacked.
+const fewParts = 128
+
 func sumSpreads(parts []*Figures) *spread {
 	var sum adder
 	var single exact
-	ranks := make([]sketch.Sketch, 0, len(parts))
+	var many sketch.Sum
+	few := make([]sketch.Sketch, 0, min(len(parts), fewParts))
 	for _, p := range parts {
-		if s, ok := p.unpacked().(*spread); ok {
-			sum.add(s.exactSum(&single))
-			ranks = append(ranks, s.ranks)
+		s, ok := p.unpacked().(*spread)
+		if !ok {
+			continue
+		}
+		if sum.add(s.exactSum(&single)); len(parts) <= fewParts {
+			few = append(few, s.ranks)
+		} else {
+			many.Add(s.ranks)
 		}
 	}
-	return &spread{sketch.Merge(ranks...), &sum.sum}
+	if len(parts) > fewParts {
+		return &spread{many.Sketch(), &sum.sum}
+	}
+	return &spread{sketch.Merge(few...), &sum.sum}
 }
 
 func (s *spread) prune(budget, nodes int) digest {
