@@ -65,6 +65,8 @@ type Query struct {
 	CountsOnly bool
 	// AllLabels fetches a window with every label, and not only those of By and Match.
 	AllLabels bool
+	// GrowthOnly says that the reader takes only what groups add to running totals, and not their counts of nodes.
+	GrowthOnly bool
 	// Once keeps the metrics from being fetched ahead in later epochs.
 	Once bool
 }

@@ -223,6 +223,21 @@ func (f *files) get(key settle.Key) (settle.Row, error) {
 	return settle.Row{}, fmt.Errorf("%w: one is gone from %s", ErrDamaged, filepath.Join(f.dir, nameOf(key)))
 }
 
+// peek returns about the first bytes of a row, unchecked. It has no weight if they are not there.
+func (f *files) peek(key settle.Key, bytes int) (row settle.Row, err error) {
+	err = f.read(nameOf(key), func(s *snapshot) error {
+		root, err := s.bucket(bodies)
+		if err != nil {
+			return err
+		}
+		value, err := s.peek(root, keyBytes(key), int64(bytes+binary.MaxVarintLen64))
+		r := wire.NewReader(value)
+		row = settle.Row{Key: key, Weight: r.Uvarint(), Body: r.Rest()}
+		return err
+	})
+	return row, err
+}
+
 // write puts rows in their file, and deletes those of no weight. A file that is left empty is deleted. After a failure, some may be done.
 func (f *files) write(name string, rows []*settle.Row) (err error) {
 	slices.SortFunc(rows, func(a, b *settle.Row) int { return a.Compare(b.Key) })

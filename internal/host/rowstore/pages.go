@@ -185,7 +185,10 @@ func (s *snapshot) bucket(name []byte) (*page, error) {
 }
 
 // get returns a key's value in a tree, or nil.
-func (s *snapshot) get(p *page, key []byte) (value []byte, err error) {
+func (s *snapshot) get(p *page, key []byte) ([]byte, error) { return s.peek(p, key, math.MaxInt64) }
+
+// peek is get for no more than the first bytes of the value.
+func (s *snapshot) peek(p *page, key []byte, most int64) (value []byte, err error) {
 	for depth := 0; p.kind == branchKind && depth < maxDepth; depth++ {
 		if p, err = s.page(p.items[placeOf(p.items, key)].child); err != nil {
 			return nil, err
@@ -195,7 +198,7 @@ func (s *snapshot) get(p *page, key []byte) (value []byte, err error) {
 		return nil, errBadPage
 	}
 	if i := placeOf(p.items, key); i < len(p.items) && bytes.Equal(p.items[i].key, key) {
-		return p.bytes(p.items[i].at, p.items[i].size)
+		return p.bytes(p.items[i].at, min(p.items[i].size, most))
 	}
 	return nil, nil
 }

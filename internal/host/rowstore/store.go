@@ -211,6 +211,21 @@ func (s *Store) Get(key settle.Key) (settle.Row, error) {
 	return found, err
 }
 
+// Peek implements settle.Store.
+func (s *Store) Peek(key settle.Key, bytes int) settle.Row {
+	s.mu.Lock()
+	row := cmp.Or(s.unwritten[key], s.journaled[key])
+	s.mu.Unlock()
+	if row != nil {
+		return *row
+	}
+	found, err := s.files.peek(key, bytes)
+	if err != nil {
+		s.report(err)
+	}
+	return found
+}
+
 // Saved implements settle.Store.
 func (s *Store) Saved(key settle.Key) bool {
 	s.mu.Lock()

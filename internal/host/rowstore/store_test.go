@@ -146,6 +146,19 @@ func TestAFileThatFailsKeepsItsRowsInTheJournalAndHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+func TestPeekReadsOnlyTheStartOfARow(t *testing.T) {
+	s, _ := open(t, t.TempDir())
+	row := rowOf(1, 1, 300, 1<<20)
+	s.Put(row)
+	must(t, s.Sync())
+	if got := s.Peek(row.Key, 5000); got.Weight != row.Weight || len(got.Body) < 5000 || len(got.Body) > 6000 || !bytes.HasPrefix(row.Body, got.Body) {
+		t.Errorf("the row has a weight of %d, and %d bytes came", got.Weight, len(got.Body))
+	}
+	if got := s.Peek(rowOf(2, 1, 1, 1).Key, 5000); got.Weight != 0 || len(got.Body) > 0 {
+		t.Errorf("a row that was never put is %v", got)
+	}
+}
+
 func TestChangesReachTheDiskByThemselves(t *testing.T) {
 	dir, written := t.TempDir(), make(chan error, 1)
 	s := Open(dir, 0, func(err error) {

@@ -67,7 +67,7 @@ func (n *Node) readPast(r *read, last Answer) {
 		case r.ask.Window > 0:
 			n.readWindow(r, n.past.Span(last.Epoch, r.ask.Window), func(f past.Figures) { r.done(windowResult(r.ask, last, f), nil) })
 		default:
-			n.past.Read(past.Ask{Entries: []recall.Entry{e.Entry}, Metrics: r.ask.Metrics, ByRegion: r.ask.ByRegion}, func(found past.Result, err error) {
+			n.past.Read(past.Ask{Entries: []recall.Entry{e.Entry}, Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion}, func(found past.Result, err error) {
 				result := Result{Answer: last, Figures: series.FiguresOf(found.Summaries, r.ask.Metrics)}
 				switch {
 				case err != nil && r.ask.ByRegion:

@@ -30,7 +30,7 @@ type Ask struct {
 	Epoch *int64
 	// Metrics are names, of any kind. None selects all.
 	Metrics []string
-	// Labels, if there are any, are the only ones that a window must tell apart. No label is named "".
+	// Labels, if there are any, are the only ones that the result must tell apart. No label is named "".
 	Labels []string
 	// Window, if not zero, asks for the figures of the epochs in that span, ending with Epoch.
 	Window time.Duration

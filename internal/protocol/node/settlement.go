@@ -172,7 +172,7 @@ func (n *Node) putLive(m madeTotal, expected summary.Expectation, bytes int, rea
 		}
 		for slice, b := range bodies {
 			if key.Slice = uint8(slice); b != nil {
-				rows = append(rows, settle.Row{Key: key, Weight: uint64(max(s.Counted, 1)), Body: b})
+				rows = append(rows, settle.Row{Key: key, Weight: uint64(max(s.Counted, 1)), Body: body.WithBrief(b)})
 			}
 		}
 	}, func() {

@@ -35,3 +35,22 @@ func TestALargeWindowHoldsOnlyTheLabelsThatEachReaderAsksFor(t *testing.T) {
 		t.Error("the sums did not wait for memory")
 	}
 }
+
+func TestHoldersAddUpTheSeriesThatAReaderDoesNotTellApart(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	const many = 1500
+	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 6}, 16<<10)
+	f.routesIn = func(int64) int { return many }
+	f.after(8, 3*second)
+	for _, byRegion := range []bool{false, true} {
+		for machine := range f.all {
+			for i, label := range []string{"code", "route"} {
+				r := f.want(machine, 4, node.Ask{Metrics: []string{"ms"}, ByRegion: byRegion, Labels: []string{"", label}}, f.everyone(4, 4))
+				if m, _ := r.Figures.Metric(summary.Distribution, "ms"); len(m.Series) != i*many {
+					t.Errorf("by %s, #%d got %d series, want %d", label, machine, len(m.Series), i*many)
+				}
+			}
+		}
+	}
+}

@@ -103,13 +103,13 @@ type Ask struct {
 	Entries []recall.Entry
 	// Metrics are names. None selects all.
 	Metrics []string
-	// Labels, if there are any, are the only ones that a window must tell apart.
+	// Labels, if there are any, are the only ones that the result must tell apart.
 	Labels []string
 	// Window is unset if there is one entry, and its own summaries are wanted.
 	Window, ByRegion bool
 	// viaStripes takes the regions' shares from the stripes, also of the metrics that the headlines hold.
 	viaStripes bool
-	// apart shares the read only with asks that have the same labels.
+	// apart shares the read only with asks that have the same labels. Holders may then leave out the others.
 	apart bool
 }
 
@@ -155,6 +155,8 @@ func (a Ask) hash() uint64 {
 // Read calls done once. Its error is that of the last epoch to be left out, if none is left.
 func (p *Reader) Read(ask Ask, done func(Result, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
+	// Series that fill several stripes cost more to send and decode than to have added up where they are.
+	ask.apart = ask.apart || ask.Labels != nil && slices.ContainsFunc(ask.Entries, func(e recall.Entry) bool { return len(e.Covers) > 1 })
 	p.read(ask, func(result Result, err error) {
 		switch {
 		case errors.Is(err, errRegionsDiffer) && !ask.viaStripes:

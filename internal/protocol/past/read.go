@@ -142,7 +142,9 @@ func (r *read) newSegment(e recall.Entry) *segment {
 	s.entry.Covers = make([]recall.Cover, n)
 	for _, i := range slices.Sorted(maps.Keys(needed)) {
 		q := layersOf(e, engine.Stripe(i, n))
-		q.Names, s.entry.Covers[i] = needed[i], e.Covers[i]
+		if q.Names, s.entry.Covers[i] = needed[i], e.Covers[i]; r.apart {
+			q.Labels = r.Labels
+		}
 		r.want(s, q)
 	}
 	if r.ByRegion {
@@ -203,12 +205,16 @@ func (r *read) fetch(w want) {
 			if e := w.entry; r.fetching() && err == nil {
 				w.Version, e.Covers[int(w.Lane)-len(e.Covers)] = cover.Fingerprint, cover
 			}
-			done(layers, err)
+			if err != nil || !r.fetching() {
+				done(nil, err)
+			} else {
+				p.Recall.Coarsen(w.Query, layers, done)
+			}
 		})
 	case w.Version == 0:
 		done(nil, errNoTotal)
 	case recent && layers != nil:
-		done(layers, nil)
+		p.Recall.Coarsen(w.Query, layers, done)
 	case recent && !r.Window:
 		p.fetchRecent(w.Query, done)
 	default:

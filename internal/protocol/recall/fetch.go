@@ -70,10 +70,26 @@ type entrance struct {
 
 // Fetch calls done once with a record's pieces, which the caller must not change.
 func (sv *Service) Fetch(q Query, done func(pieces [][]byte, err error)) {
-	if len(q.Names) > maxNames {
-		q.Names = nil
+	if q.Labels != nil {
+		if whole := sv.lookUp(q.key().selecting(nil)); whole != nil {
+			sv.Coarsen(q, whole.pieces, done)
+			return
+		}
 	}
+	q.Names = q.selection()
 	sv.fetchAfter(nil, q, done)
+}
+
+// Coarsen is Fetch for pieces that the node has at hand. It adds up their series as a holder would, once for all readers of the same labels.
+func (sv *Service) Coarsen(q Query, pieces [][]byte, done func(pieces [][]byte, err error)) {
+	whole := &record{pieces: pieces}
+	if q.Names = q.selection(); q.Labels == nil || whole.size() <= coarsenAbove {
+		done(pieces, nil)
+	} else if r := sv.lookUp(q.key()); r != nil {
+		done(r.pieces, nil)
+	} else {
+		sv.cut(whole, read{key: q.key(), names: q.Names}, done)
+	}
 }
 
 // fetchAfter is Fetch, for a peer if some regions have been tried already.

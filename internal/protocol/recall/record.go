@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,6 +26,10 @@ const (
 	pieceOverhead  = 24
 	// maxNames is the most metrics that a query picks from a record. Beyond that it takes all.
 	maxNames = 32
+	// Among the names of a read, one that begins with labelMark is a label's. No metric's has a space.
+	labelMark = " ="
+	// A record of up to coarsenAbove keeps all its labels.
+	coarsenAbove = 16 << 10
 )
 
 // Form says what the pieces of a record are. Each is an encoded summary. Numbers are part of the wire format.
@@ -47,6 +52,8 @@ type Query struct {
 	Version uint64
 	// Names, which are sorted, allow the other metrics to be left out. None means all.
 	Names []string
+	// Labels, if there are any, allow the series of a large record that differ only in others to be added up.
+	Labels []string
 	// Slow, if not nil, is called if the nearest holder does not have the record ready, for a caller who has another way.
 	Slow func()
 }
@@ -181,8 +188,30 @@ func (r *record) size() int {
 	return size
 }
 
-// cut returns pieces with only the named metrics, or nil if one does not decode.
+// selection returns the names that a read of the record carries.
+func (q Query) selection() []string {
+	names := slices.Clip(q.Names)
+	if len(names) > maxNames {
+		names = nil
+	}
+	if len(names)+len(q.Labels) <= maxNames {
+		for _, label := range q.Labels {
+			names = append(names, labelMark+label)
+		}
+	}
+	return names
+}
+
+// cut returns pieces with only the named metrics and labels, or nil if one does not decode.
 func cut(pieces [][]byte, names []string) [][]byte {
+	var metrics, labels []string
+	for _, name := range names {
+		if label, is := strings.CutPrefix(name, labelMark); !is {
+			metrics = append(metrics, name)
+		} else if (&record{pieces: pieces}).size() > coarsenAbove {
+			labels = append(labels, label)
+		}
+	}
 	smaller := make([][]byte, len(pieces))
 	for i, piece := range pieces {
 		if smaller[i] = piece; total.IsListing(piece) {
@@ -192,7 +221,10 @@ func cut(pieces [][]byte, names []string) [][]byte {
 		if err != nil {
 			return nil
 		}
-		smaller[i] = s.Select(func(k summary.Key) bool { return slices.Contains(names, k.Name) }).Append(nil)
+		if s = s.Select(summary.Named(metrics)); labels != nil {
+			s = s.CoarsenEpoch(labels)
+		}
+		smaller[i] = s.Append(nil)
 	}
 	return smaller
 }

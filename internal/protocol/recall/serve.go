@@ -79,7 +79,7 @@ func (sv *Service) pass(q request, m read, next []member.Contact) {
 	})
 }
 
-// cut caches a record with only the metrics that a read names.
+// cut caches a record with only the metrics and labels that a read names.
 func (sv *Service) cut(whole *record, m read, done func([][]byte, error)) {
 	switch waiters := sv.cuts[m.key]; {
 	case whole.size() <= cutAbove:
@@ -97,13 +97,14 @@ func (sv *Service) cut(whole *record, m read, done func([][]byte, error)) {
 		pieces := whole.pieces
 		sv.cutting.Run(func(next func()) {
 			sv.Offload(func() { pieces = cut(pieces, m.names) }, func() {
-				waiters := sv.cuts[m.key]
+				waiters, err := sv.cuts[m.key], ErrNotHeld
 				delete(sv.cuts, m.key)
 				if pieces != nil {
 					sv.cache(m.key, pieces)
+					err = nil
 				}
 				for _, done := range waiters {
-					done(pieces, nil)
+					done(pieces, err)
 				}
 				next()
 			})

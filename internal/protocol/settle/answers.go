@@ -3,6 +3,7 @@ package settle
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"peerstat/internal/protocol/link"
@@ -122,7 +123,7 @@ func (s *Service) ReadAnswers(first, last int64, fromKeepers bool, done func([]R
 	if fromKeepers {
 		s.Read(q, done)
 	} else {
-		s.readLocal(q, s.newLoader(), done)
+		s.readLocal(q, s.newLoader(new(atomic.Bool)), done)
 	}
 }
 

@@ -40,8 +40,11 @@ const (
 	classes
 )
 
+// isRead reports whether readers use a row.
+func (k Key) isRead() bool { return k.Level == Region || k.Level >= Fleet }
+
 func (k Key) class() class {
-	switch isRead := k.Level == Region || k.Level >= Fleet; {
+	switch isRead := k.isRead(); {
 	case k.Level == Live:
 		return liveEpochs
 	case k.Level == Answer:

@@ -55,14 +55,22 @@ func (w writes) Combine(rows []Row) ([]byte, error) { return w.Add(rows) }
 
 func (w writes) Over(rows []Row, _ []string, _ ...string) ([]byte, error) { return w.Add(rows) }
 
-func (w writes) Best(rows []Row, _ []string, _ ...string) (best []byte, _ error) {
+func (w writes) BestOver(periods [][]Row, _ []string, _ ...string) ([]byte, error) {
+	var bests []Row
+	for _, rows := range periods {
+		bests = append(bests, Row{Key: rows[0].Key, Body: w.best(rows)})
+	}
+	return w.Add(bests)
+}
+
+func (w writes) best(rows []Row) (best []byte) {
 	for _, level := range []Level{Fleet, History, Live} {
 		view, _ := w.Add(slices.DeleteFunc(slices.Clone(rows), func(r Row) bool { return r.Level != level }))
 		if len(view) >= len(best) {
 			best = view
 		}
 	}
-	return best, nil
+	return best
 }
 
 func (writes) Split(body []byte) (bodies [Slices][]byte, _ error) {
@@ -74,6 +82,10 @@ func (writes) Split(body []byte) (bodies [Slices][]byte, _ error) {
 }
 
 func (writes) Reopen([]byte, int64) []byte { return nil }
+
+func (writes) Brief(body []byte) []byte { return body }
+
+func (writes) Lacking([]Row, []string, []string) []int { return nil }
 
 type event struct {
 	at     time.Duration
@@ -109,6 +121,8 @@ type fleet struct {
 	// written has the minute of each write, by its number.
 	written []int64
 	bytes   int
+	// heavy, if not nil, has every row count as a large one.
+	heavy *heavyLoad
 }
 
 const testStart = 1_800_000_000 * time.Second
@@ -231,6 +245,9 @@ func (n *testNode) start() {
 			}
 		},
 	})
+	if f.heavy != nil {
+		f.heavy.weighDown(n)
+	}
 	for _, key := range slices.SortedFunc(maps.Keys(n.log), Key.Compare) {
 		n.service.Put(n.log[key])
 	}

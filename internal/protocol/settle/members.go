@@ -21,7 +21,7 @@ const (
 )
 
 // hasMembers reports whether a row is the sum of a booking.
-func (k Key) hasMembers() bool { return k.Booked != 0 && k.Level > Process }
+func (k Key) hasMembers() bool { return k.Booked != 0 && k.Level > Process && !k.IsSubtotal() }
 
 // member returns the id that a process's rows have in such sums.
 func (s Source) member() ident.ID {

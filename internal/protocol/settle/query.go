@@ -3,6 +3,7 @@ package settle
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,17 @@ var HistoryKeepers = HistoryShelf(0).copies()
 
 // ErrUnreached is the result of a read that no keeper answered in time.
 var ErrUnreached = errors.New("no node that keeps the fleet's history has answered")
+
+// errTooSlow is ErrUnreached for a read that a keeper has taken on, and has not finished in time.
+var errTooSlow error = tooSlow{}
+
+type tooSlow struct{}
+
+func (tooSlow) Is(err error) bool { return err == ErrUnreached }
+
+func (tooSlow) Error() string {
+	return "a node that keeps the history took the read and has not finished it in time, so ask for a shorter window, by fewer labels, or again later"
+}
 
 // ErrTooLarge is the result of a read that does not fit one message.
 var ErrTooLarge = errors.New("the result would be over 8 MiB, so name fewer metrics with metric, or ask for fewer steps")
@@ -39,6 +51,8 @@ type Query struct {
 	Of ident.ID
 	// Members, if there are any, ask a cluster's shelf for their rows of the period between From and To, as they are.
 	Members ident.Ranges
+	// youngFrom, if not zero, is the start of the first hour that may still be on its way up the tree, and whose minutes the keeper has.
+	youngFrom int64
 }
 
 func (q Query) append(b []byte) []byte {
@@ -89,6 +103,9 @@ func (sh *shelf) weigh(q Query) (weight uint64) {
 // lightBytes is how much of the store a read loads before it waits for its turn.
 const lightBytes = 1 << 20
 
+// errAbandoned ends a read whose readers have given up, so that it holds up no others.
+var errAbandoned = errors.New("nobody waits for the read")
+
 // loader is the store as one read uses it. Large reads take turns, since each has its own copy of the rows.
 type loader struct {
 	Store
@@ -97,6 +114,8 @@ type loader struct {
 	holds bool
 	// passes counts the calls of the store that have begun and those that have ended, so it is odd during one.
 	passes atomic.Uint64
+	// abandoned is set once nobody waits for the result.
+	abandoned *atomic.Bool
 }
 
 // Get implements Store.
@@ -105,11 +124,21 @@ func (l *loader) Get(key Key) (Row, error) {
 		l.turn.Lock()
 		l.holds = true
 	}
+	if l.abandoned.Load() {
+		return Row{}, errAbandoned
+	}
 	l.passes.Add(1)
 	row, err := l.Store.Get(key)
 	l.passes.Add(1)
 	l.bytes += len(row.Body)
 	return row, err
+}
+
+// Peek implements Store. Briefs are too small to wait for a turn.
+func (l *loader) Peek(key Key, bytes int) Row {
+	l.passes.Add(1)
+	defer l.passes.Add(1)
+	return l.Store.Peek(key, bytes)
 }
 
 func (l *loader) end() {
@@ -135,12 +164,12 @@ func (s *Service) watchDisk(l *loader, passes uint64, ended *bool, hung func()) 
 }
 
 // readKept is readLocal for rows that other keepers have too. While the disk hangs it fails, so that those are asked.
-func (s *Service) readKept(q Query, done func([]Row, error)) {
+func (s *Service) readKept(q Query, abandoned *atomic.Bool, done func([]Row, error)) {
 	if s.reads.hung > 0 || max(q.From, 0) < s.unreadable.unlistedTo {
 		done(nil, ErrUnreached)
 		return
 	}
-	store, ended := s.newLoader(), false
+	store, ended := s.newLoader(abandoned), false
 	s.readLocal(q, store, func(rows []Row, err error) {
 		if ended {
 			s.reads.hung--
@@ -158,7 +187,9 @@ func (s *Service) readKept(q Query, done func([]Row, error)) {
 	}
 }
 
-func (s *Service) newLoader() *loader { return &loader{Store: s.Store, turn: &s.Reading} }
+func (s *Service) newLoader(abandoned *atomic.Bool) *loader {
+	return &loader{Store: s.Store, turn: &s.Reading, abandoned: abandoned}
+}
 
 // readLocal answers a query from the node's own rows.
 func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
@@ -171,19 +202,24 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 		return
 	}
 	index, figures, isOneSided := slices.Clone(s.held(q.Shelf).rows), s.Figures, q.Step != Verbatim && s.readsOneSided(q)
+	q.youngFrom = max(int64((s.Now.Wall-recentFor-time.Hour)/time.Second), s.room.floors[readMinutes])
+	var subtotals map[Key]subtotal
+	if q.Shelf.Level == History {
+		subtotals = maps.Clone(s.subtotals.held)
+	}
 	var rows []Row
 	var missed misses
 	var err error
 	s.Offload(func() {
 		defer store.end()
-		rows, missed, err = q.answer(index, store, figures)
+		rows, missed, err = q.answer(index, subtotals, store, figures)
 	}, func() {
 		s.missed(missed)
 		done(setOneSided(rows, isOneSided), err)
 	})
 }
 
-func (q Query) answer(index []entry, store Store, figures Figures) (result []Row, missed misses, err error) {
+func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, figures Figures) (result []Row, missed misses, err error) {
 	if q.Step == Verbatim {
 		return q.verbatim(index, store)
 	}
@@ -196,7 +232,7 @@ func (q Query) answer(index []entry, store Store, figures Figures) (result []Row
 		}
 		return k.Period
 	}
-	keys, parts, bytes := []Key{}, map[Key][]Key{}, 0
+	keys, parts, bytes := []Key{}, map[Key][]Row{}, 0
 	for _, k := range q.cover(index) {
 		if q.Of != (ident.ID{}) && k.ID != q.Of {
 			continue
@@ -211,7 +247,7 @@ func (q Query) answer(index []entry, store Store, figures Figures) (result []Row
 	}
 	slices.SortFunc(keys, Key.Compare)
 	for _, key := range keys {
-		rows := dropMembers(missed.get(store, parts[key]...))
+		rows := dropMembers(missed.getBriefly(store, figures, withSubtotals(parts[key], subtotals), part, q.Metrics, q.Labels))
 		if missed.any() {
 			return nil, missed, ErrUnreached
 		}
@@ -229,8 +265,8 @@ func (q Query) answer(index []entry, store Store, figures Figures) (result []Row
 	return result, missed, nil
 }
 
-// cover returns the fewest rows that make up a query's time. An hour or a day stands for its parts unless they outweigh it.
-func (q Query) cover(index []entry) (keys []Key) {
+// cover returns the keys and weights of the fewest rows that make up a query's time. An hour or a day stands for its parts unless they outweigh it.
+func (q Query) cover(index []entry) (rows []Row) {
 	// The rows of one stream and span are read together, whatever their bookings.
 	stream := func(k Key, span Span) Key {
 		if q.Shelf.Level == History {
@@ -239,6 +275,7 @@ func (q Query) cover(index []entry) (keys []Key) {
 		return Key{Source: k.Source, Period: k.In(span)}
 	}
 	lacks, stands := map[Key]int64{}, map[Key]bool{} // lacks has by how much the parts of a row outweigh it.
+	doubted := map[Key]bool{}
 	for _, e := range index {
 		if e.Span >= Hour {
 			lacks[e.Key] -= int64(e.weight)
@@ -246,11 +283,13 @@ func (q Query) cover(index []entry) (keys []Key) {
 		}
 		if whole, ok := e.rolledInto(); ok {
 			lacks[whole] += int64(e.weightIn(whole, e.weight))
+			// A slice has no row of a minute with none of its metrics. So a region's hour may outweigh its minutes, and yet lack a process.
+			doubted[whole] = e.Level == Region && e.Span == Minute && e.Booked == 0 && q.youngFrom > 0 && whole.Start >= q.youngFrom
 		}
 	}
 	hasInterimParts := func(k Key) bool { return k.Level > Process && k.isBackfill() }
 	for whole, weight := range lacks {
-		if weight > 0 {
+		if weight > 0 || weight < 0 && doubted[whole] {
 			if delete(stands, stream(whole, Day)); !hasInterimParts(whole) {
 				delete(stands, stream(whole, whole.Span))
 			}
@@ -269,8 +308,8 @@ func (q Query) cover(index []entry) (keys []Key) {
 			isRead = isRead && e.Span < Hour
 		}
 		if isRead {
-			keys = append(keys, e.Key)
+			rows = append(rows, Row{Key: e.Key, Weight: e.weight})
 		}
 	}
-	return keys
+	return rows
 }

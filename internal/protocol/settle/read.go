@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"peerstat/internal/base/wire"
@@ -66,6 +67,9 @@ type read struct {
 	rows    []Row
 	// until is when it gives up, and later when its result is no longer shared.
 	until time.Duration
+	// isTaken reports whether a keeper is working on it. Ended is set once it has a result.
+	isTaken func() bool
+	ended   atomic.Bool
 }
 
 // Read asks a shelf's keepers, and takes the answer of the one whose rows weigh most. It calls done once.
@@ -111,12 +115,18 @@ func (s *Service) read(q Query, stage Level, done func([]Row, error)) {
 	}
 	r := &read{key: key, waiters: []func([]Row, error){done}, until: s.Now.Mono + readFor}
 	s.reads.open = append(s.reads.open, r)
-	s.after(readFor, func() { s.finish(r, nil, ErrUnreached) })
+	s.after(readFor, func() {
+		if r.waiters != nil && r.isTaken() {
+			s.finish(r, nil, errTooSlow)
+		}
+		s.finish(r, nil, ErrUnreached)
+	})
 	if stage != local && !s.held(q.Shelf).isAgreed() {
 		s.search(r, q, stage)
 		return
 	}
-	s.readKept(q, func(rows []Row, err error) {
+	r.isTaken = func() bool { return true }
+	s.readKept(q, &r.ended, func(rows []Row, err error) {
 		if stage != local && errors.Is(err, ErrUnreached) {
 			s.search(r, q, stage)
 		} else {
@@ -136,6 +146,7 @@ func (s *Service) finish(r *read, rows []Row, err error) {
 	if waiters == nil {
 		return
 	}
+	r.ended.Store(true)
 	r.waiters, r.rows, r.until = nil, rows, s.Now.Mono+shareFor
 	if err != nil {
 		r.until = s.Now.Mono

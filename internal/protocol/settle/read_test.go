@@ -25,6 +25,23 @@ func TestAFetchThatComesThreeTimesGetsOneReply(t *testing.T) {
 	}
 }
 
+func TestASlowReadSaysSoAndEndsOnceNobodyWaits(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	n, loaded := f.nodes[0], 0
+	n.putLongMinute(10)
+	f.run(time.Minute)
+	var job, done func()
+	n.service.Store, n.service.Offload = counting{n.store, &loaded}, func(j, d func()) { job, done = j, d }
+	_, err := n.read(Query{Shelf: HistoryShelf(0), To: never})
+	if !errors.Is(err, ErrUnreached) || err.Error() != errTooSlow.Error() {
+		t.Errorf("the read ended with %v", err)
+	}
+	job()
+	if done(); loaded > 0 || len(n.service.unreadable.keys) > 0 {
+		t.Errorf("%d rows were loaded for nobody, and %d taken to be unreadable", loaded, len(n.service.unreadable.keys))
+	}
+}
+
 // counting is a store of rows of 1 MiB, which counts those that are read.
 type counting struct {
 	Store
@@ -42,11 +59,11 @@ func TestLiveRowsThatCannotFitAMessageAreNotAllLoaded(t *testing.T) {
 		index = append(index, entry{Key: LiveKey(testEpochs, int64(i/10), uint8(i%10), 1), weight: 1})
 	}
 	read, q := 0, Query{Shelf: HistoryShelf(0), To: never, Step: Verbatim}
-	if _, _, err := q.answer(index, counting{read: &read}, nil); !errors.Is(err, ErrTooLarge) || read > 8 {
+	if _, _, err := q.answer(index, nil, counting{read: &read}, nil); !errors.Is(err, ErrTooLarge) || read > 8 {
 		t.Errorf("%d MiB were loaded, for the result %v", read, err)
 	}
 	q.To = EpochOf(testEpochs, 1).Start
-	if rows, _, err := q.answer(index, counting{read: &read}, nil); err != nil || len(rows) != 10 {
+	if rows, _, err := q.answer(index, nil, counting{read: &read}, nil); err != nil || len(rows) != 10 {
 		t.Errorf("one epoch has %d rows: %v", len(rows), err)
 	}
 }

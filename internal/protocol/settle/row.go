@@ -222,10 +222,14 @@ type Figures interface {
 	// Over adds up rows of the same nodes, oldest first. Those of one period have different bookings. Given one row of a process,
 	// and no metric or label, it does as Join does. Labels are as in a Query.
 	Over(rows []Row, metrics []string, labels ...string) ([]byte, error)
-	// Best chooses among a history shelf's rows for one period, which overlap: the Fleet rows of all bookings, and either the History
-	// row or, for a minute, the Live rows of its epochs. Any may be absent, and an epoch may have several answers.
-	// Given labels, it may leave out the others.
-	Best(rows []Row, metrics []string, labels ...string) ([]byte, error)
+	// BestOver is Over for a history shelf, whose rows of one period overlap, so that only their best counts. They are the Fleet rows of all
+	// bookings, and either the History row or, for a minute, the Live rows of its epochs. Any may be absent, and an epoch may have several answers.
+	// A subtotal is alone in its period.
+	BestOver(periods [][]Row, metrics []string, labels ...string) ([]byte, error)
+	// Brief returns a body with a brief before it, or as it is if that would save little (brief.go).
+	Brief(body []byte) []byte
+	// Lacking is given the rows of one period, with only the briefs of those that have one. It returns the places of those that Over or BestOver must have whole.
+	Lacking(rows []Row, metrics, labels []string) []int
 	// Split cuts a body by metric. A slice with no metric is nil, but slice 0 never is.
 	Split(body []byte) ([Slices][]byte, error)
 	// Reopen returns a body that no longer says of any node that it has delivered the epochs after one, or nil if it does not say so.

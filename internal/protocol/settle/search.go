@@ -46,6 +46,7 @@ type candidate struct {
 
 func (s *Service) search(r *read, q Query, stage Level) {
 	w := &search{read: r, query: q, shelf: q.Shelf, stage: stage}
+	r.isTaken = func() bool { return w.fetching != nil && !w.fetching.slow }
 	if stage < Fleet {
 		w.shelf = Source{ID: s.Link.Self().ID}.Shelf()
 		for w.shelf.Level < stage {
@@ -287,7 +288,7 @@ func (s *Service) fetchFrom(w *search, from *candidate, done func([]Row, error))
 			return
 		}
 		switch failure, rows := string(r.Bytes(r.Len())), readRows(r.Reader, r.Len()); {
-		case r.Err() != nil || failure == ErrUnreached.Error():
+		case r.Err() != nil || failure == ErrUnreached.Error() || failure == errTooSlow.Error():
 			done(nil, ErrUnreached)
 		case failure == ErrTooLarge.Error():
 			done(nil, ErrTooLarge)

@@ -96,6 +96,7 @@ type Service struct {
 	copying    copying
 	sides      sides
 	rivals     rivals
+	subtotals  subtotals
 	unreadable unreadable
 	// Reading is held, beside the node, by the one large read that runs.
 	Reading sync.Mutex
@@ -123,12 +124,16 @@ func New(h Host) *Service {
 	s.phase = leastPhase + time.Duration(h.Rand.Int64N(int64(mostPhase-leastPhase)))
 	s.calls.lastID = uint16(h.Rand.Uint32())
 	s.expiry.lateUntil, s.expiry.agedAt = h.Now.Mono+keepLateFor, h.Now.Mono
+	s.subtotals.held = map[Key]subtotal{}
 	s.scheduleBeat()
 	if !h.Store.IsListed() {
 		s.unreadable.unlistedTo = int64(h.Now.Wall / time.Second)
 	}
 	heaviest := map[Period]uint64{}
 	for key, weight := range h.Store.All() {
+		if s.subtotals.note(key, weight) {
+			continue
+		}
 		sh := s.shelf(key.Shelf())
 		sh.rows = append(sh.rows, entry{Key: key, weight: weight})
 		heaviest[key.Period] = max(heaviest[key.Period], key.plainWeight(weight))

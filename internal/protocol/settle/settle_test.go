@@ -172,7 +172,7 @@ func TestHistoryOutlastsEveryNodeAndThenExpires(t *testing.T) {
 	reader.expect(nil)
 	for _, n := range f.up() {
 		keys := Query{Shelf: HistoryShelf(0), To: never}.cover(n.service.held(HistoryShelf(0)).rows)
-		if slices.ContainsFunc(keys, func(k Key) bool { return k.Span != Day }) {
+		if slices.ContainsFunc(keys, func(k Row) bool { return k.Span != Day }) {
 			t.Errorf("a month is not read from days alone: %v", keys)
 		}
 	}
@@ -476,12 +476,14 @@ func FuzzMessages(f *testing.F) {
 // opaque is Figures that can read no body.
 type opaque struct{}
 
-func (opaque) Add([]Row) ([]byte, error)                       { return nil, wire.ErrMalformed }
-func (opaque) Join([]Row) ([]byte, error)                      { return nil, wire.ErrMalformed }
-func (opaque) Combine([]Row) ([]byte, error)                   { return nil, wire.ErrMalformed }
-func (opaque) Over([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
-func (opaque) Best([]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
-func (opaque) Reopen([]byte, int64) []byte                     { return nil }
+func (opaque) Add([]Row) ([]byte, error)                             { return nil, wire.ErrMalformed }
+func (opaque) Join([]Row) ([]byte, error)                            { return nil, wire.ErrMalformed }
+func (opaque) Combine([]Row) ([]byte, error)                         { return nil, wire.ErrMalformed }
+func (opaque) Over([]Row, []string, ...string) ([]byte, error)       { return nil, wire.ErrMalformed }
+func (opaque) BestOver([][]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
+func (opaque) Reopen([]byte, int64) []byte                           { return nil }
+func (opaque) Brief(body []byte) []byte                              { return body }
+func (opaque) Lacking([]Row, []string, []string) []int               { return nil }
 func (opaque) Split([]byte) (none [Slices][]byte, _ error) {
 	return none, wire.ErrMalformed
 }

@@ -141,6 +141,9 @@ func (s *Service) keep(sh *shelf, row Row) *entry {
 	if e != nil {
 		s.Store.Put(row)
 	}
+	if len(row.Body) >= heavyRow {
+		s.subtotals.heavyUntil = s.Now.Mono + heavyLasts
+	}
 	return e
 }
 

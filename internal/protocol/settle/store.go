@@ -13,7 +13,7 @@ import (
 var ErrNoRow = errors.New("there is no such row")
 
 // Store has the rows that a node holds. The node decides what is kept, and has its own index of keys and weights.
-// Only Get, Save and CatchUp may wait for a disk. They are called beside the node, while the other methods are.
+// Only Get, Peek, Save and CatchUp may wait for a disk. They are called beside the node, while the other methods are.
 type Store interface {
 	// All yields the key and weight of each row that earlier processes left. It may leave out those that it has yielded before.
 	All() iter.Seq2[Key, uint64]
@@ -28,6 +28,8 @@ type Store interface {
 	// Get returns the last row put with a key. If that is lost or damaged it returns ErrNoRow, and peers send it again.
 	// After any other error the row is still held.
 	Get(Key) (Row, error)
+	// Peek returns at least the first bytes of a row's body, or fewer if the row has no more or cannot be read. They may be damaged.
+	Peek(key Key, bytes int) Row
 	// Saved reports whether the last row put with a key is on disk. A store with no disk has nothing to wait for.
 	Saved(Key) bool
 	// Save writes the rows that have been put with some keys, and reports whether they are on disk.
@@ -106,6 +108,12 @@ func (m *Memory) Get(key Key) (Row, error) {
 		return row, nil
 	}
 	return Row{}, ErrNoRow
+}
+
+// Peek implements Store.
+func (m *Memory) Peek(key Key, _ int) Row {
+	row, _ := m.Get(key) // It is empty if there is none.
+	return row
 }
 
 // Lag implements Store.

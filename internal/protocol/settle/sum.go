@@ -17,6 +17,10 @@ type sum struct {
 	// Row's weight is that of the parts in the index.
 	Row
 	parts []Key
+	// inputs are the keys and weights of the parts, or of their subtotals.
+	inputs []Row
+	// subtotal is set if the parts are only a sixth, whose sum is kept under that key.
+	subtotal Key
 
 	made   []Row
 	missed misses
@@ -121,12 +125,15 @@ func (s *Service) sum(due func(*shelf) []*sum) {
 		sums = append(sums, due(sh)...)
 	}
 	sums = slices.DeleteFunc(sums, func(m *sum) bool { return slices.ContainsFunc(m.parts, s.unreadable.has) })
-	if len(sums) == 0 {
+	if sums = s.inSteps(sums); len(sums) == 0 {
 		return
 	}
 	// Two shelves may make the same hour, and which comes first decides how it is sent.
 	slices.SortStableFunc(sums, func(a, b *sum) int { return cmp.Or(cmp.Compare(b.End(), a.End()), a.Compare(b.Key)) })
 	job, store, figures := sums[:min(len(sums), maxSums)], s.Store, s.Figures
+	for _, m := range job {
+		m.inputs = s.inputs(m)
+	}
 	s.summing, s.summingSince = true, s.Now.Mono
 	s.Offload(func() {
 		if store.Lag() == Prompt {
@@ -149,7 +156,15 @@ func (s *Service) sum(due func(*shelf) []*sum) {
 // make adds up the parts, and returns how many bytes they have.
 func (m *sum) make(store Store, figures Figures) (bytes int) {
 	m.done = true
-	rows := m.missed.get(store, m.parts...)
+	part := func(k Key) Period { return k.In(m.Span - 1) }
+	var rows []Row
+	if m.Level == History {
+		rows = m.missed.getBriefly(store, figures, m.inputs, part, nil, nil)
+	} else {
+		for _, input := range m.inputs {
+			rows = append(rows, m.missed.get(store, input.Key)...)
+		}
+	}
 	if m.missed.any() {
 		return 0
 	}
@@ -162,11 +177,14 @@ func (m *sum) make(store Store, figures Figures) (bytes int) {
 	}
 	switch rows = dropMembers(rows); {
 	case m.Level == History || m.Span == Day:
-		made.Body, m.err = over(figures, rows, func(k Key) Period { return k.In(m.Span - 1) }, nil)
+		made.Body, m.err = over(figures, rows, part, nil)
 	case m.Level == rows[0].Level:
 		made.Body, m.err = figures.Join(rows)
 	default:
 		made.Body, m.err = figures.Add(rows)
+	}
+	if m.err == nil && m.isRead() && (m.Level == History || !m.subtotal.IsSubtotal()) {
+		made.Body = figures.Brief(made.Body)
 	}
 	if m.err != nil || m.Level != Block {
 		m.made = []Row{made}
@@ -190,31 +208,20 @@ func (m *sum) listMembers(members ident.Ranges) {
 
 // over adds up one stretch of time. On a history shelf the rows of each part of it overlap, and only their best counts.
 func over(figures Figures, rows []Row, part func(Key) Period, metrics []string, labels ...string) ([]byte, error) {
-	slices.SortStableFunc(rows, func(a, b Row) int { return cmp.Compare(a.Start, b.Start) })
+	parts := slices.Collect(byPart(rows, part))
 	if rows[0].Shelf().Level != History {
-		return figures.Over(rows, metrics, labels...)
+		return figures.Over(slices.Concat(parts...), metrics, labels...)
 	}
-	var parts []Row
-	for len(rows) > 0 {
-		best, n := Row{Key: Key{Source: Source(rows[0].Shelf()), Period: part(rows[0].Key)}}, 0
-		for ; n < len(rows) && part(rows[n].Key) == best.Period; n++ {
-			best.Weight += rows[n].Weight
-		}
-		var err error
-		if best.Body, err = figures.Best(rows[:n], metrics, labels...); err != nil {
-			return nil, err
-		}
-		parts, rows = append(parts, best), rows[n:]
-	}
-	if len(parts) == 1 && parts[0].Span == Minute && len(labels) == 0 { // as in each step of a graph
-		return parts[0].Body, nil
-	}
-	return figures.Over(parts, metrics, labels...)
+	return figures.BestOver(parts, metrics, labels...)
 }
 
 // summed stores a sum. The shelf's other keepers make their own hours and days, so they are asked before being sent one.
 func (s *Service) summed(m *sum) {
 	if s.missed(m.missed); !m.done || m.missed.any() {
+		return
+	}
+	if m.subtotal.IsSubtotal() {
+		s.keepSubtotal(m)
 		return
 	}
 	if m.err != nil || slices.ContainsFunc(m.made, func(row Row) bool { return len(row.Body) > MaxBody }) {

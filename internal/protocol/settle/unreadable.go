@@ -21,9 +21,13 @@ type unreadable struct {
 }
 
 // misses are the rows that a job did not get from the store: those that are gone, and those that it may yet give.
-type misses struct{ lost, unread []Key }
+type misses struct {
+	lost, unread []Key
+	// abandoned is set if some were not even tried.
+	abandoned bool
+}
 
-func (m *misses) any() bool { return len(m.lost)+len(m.unread) > 0 }
+func (m *misses) any() bool { return len(m.lost)+len(m.unread) > 0 || m.abandoned }
 
 // get returns the rows of some keys, and notes those that the store does not give.
 func (m *misses) get(store Store, keys ...Key) (rows []Row) {
@@ -31,6 +35,8 @@ func (m *misses) get(store Store, keys ...Key) (rows []Row) {
 		switch row, err := store.Get(key); {
 		case err == nil:
 			rows = append(rows, row)
+		case errors.Is(err, errAbandoned):
+			m.abandoned = true
 		case errors.Is(err, ErrNoRow):
 			m.lost = append(m.lost, key)
 		default:
@@ -41,9 +47,15 @@ func (m *misses) get(store Store, keys ...Key) (rows []Row) {
 }
 
 func (s *Service) missed(m misses) {
+	if m.any() {
+		s.dropSubtotals(func(key Key) bool { return slices.Contains(m.lost, key) || slices.Contains(m.unread, key) })
+	}
 	s.lose(m.lost)
 	u := &s.unreadable
 	for _, key := range m.unread {
+		if key.IsSubtotal() {
+			continue
+		}
 		if len(u.keys) == 0 {
 			u.keys, u.since = map[Key]bool{}, s.Now.Mono
 		}
@@ -83,7 +95,9 @@ func (s *Service) listAgain() {
 		s.unreadable.unlistedTo = 0
 	}
 	for key, weight := range s.Store.All() {
-		s.index(s.shelf(key.Shelf()), Row{Key: key, Weight: weight})
+		if !s.subtotals.note(key, weight) {
+			s.index(s.shelf(key.Shelf()), Row{Key: key, Weight: weight})
+		}
 	}
 }
 

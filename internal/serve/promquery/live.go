@@ -112,13 +112,27 @@ func (q *querier) planLive(needed span) (minutes []*minute) {
 		}
 		ask := fetchFor(m.selections, false)
 		if ask.Epoch = &in.last; m.optional && !ask.HeldOnly && (ask.ByRegion || !q.view.Holds(ask)) {
-			if refined += in.epochs(); refined > maxRefined || in.first <= q.newest-q.epochsIn(recall.SinglesFor) {
+			singlesFrom := q.newest - q.epochsIn(recall.SinglesFor)
+			if refined += in.epochs(); refined > maxRefined || in.first <= singlesFrom || m.isCostly() && m.isInLongGraphs(singlesFrom) {
 				continue
 			}
 		}
 		minutes = append(minutes, m)
 	}
 	return minutes
+}
+
+// isCostly reports whether the minute's series fill several stripes, so that each epoch takes long to add up.
+func (m *minute) isCostly() bool {
+	return slices.ContainsFunc(m.answers, func(a agent.Answer) bool { return a.Total != nil && a.Total.Stripes > 1 })
+}
+
+// isInLongGraphs reports whether it is wanted only for graphs that begin before an epoch, and so have earlier points by the minute.
+func (m *minute) isInLongGraphs(epoch int64) bool {
+	return !slices.ContainsFunc(m.selections, func(s *selection) bool {
+		begins, _ := s.shown(s.times.first)
+		return s.times.count() < 2 || begins > epoch-s.epochsIn(2*time.Minute)
+	})
 }
 
 // compareCounts is positive if the answers count more than the settled row does, and negative if they count less.

@@ -107,9 +107,10 @@ func isUnavailable(err error) bool {
 
 // fetchFor returns one read that has what several selections need, so that they see the same figures.
 func fetchFor(selections []*selection, settled bool) query.Query {
-	q := query.Query{Metrics: noMetric}
+	q := query.Query{Metrics: noMetric, GrowthOnly: true}
 	for _, s := range selections {
 		q = s.widen(q, settled)
+		q.GrowthOnly = q.GrowthOnly && s.isCounter()
 	}
 	q.HeldOnly = !settled && !q.ByRegion && slices.Equal(q.Metrics, noMetric)
 	if len(q.Metrics) > len(noMetric) {

@@ -23,7 +23,17 @@ const (
 	workFactor = 3
 	// settledCost is set aside for whole minutes of the past, of whose size the node's own answers say nothing.
 	settledCost = gatherBytes / 4
+	// totalsShare is how many times less a read takes if it names metrics and tells no labels apart. Others add up its series.
+	totalsShare = 8
 )
+
+// costFor returns the bytes to set aside for a read of the past that may take so many with all its series.
+func costFor(q query.Query, cost int) int {
+	if len(q.Metrics) > 0 && len(q.Metrics) <= totalsShare && len(q.Labels()) == 1 && !q.ByRegion {
+		return cost / totalsShare
+	}
+	return cost
+}
 
 // costOfRead returns the bytes to set aside for reading q. The size of labelled metrics is not known until they are fetched, so
 // gatherCost assumes the worst of them. A breakdown that would have to queue on that assumption is measured instead.

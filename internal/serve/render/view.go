@@ -118,6 +118,9 @@ func (v *View) read(ctx context.Context, q query.Query, use func(reading) error)
 	q.ByNode, q.Regions = false, nil // They matter only to use.
 	a := v.Headline(q)
 	ask := agent.Ask{Epoch: q.Epoch, Metrics: q.Candidates(), Labels: q.Labels(), Window: q.Window, ByRegion: q.ByRegion, Live: q.Live, Once: q.Once}
+	if q.Window == 0 && len(q.By) > 0 && !q.GrowthOnly { // An epoch's group counts its nodes, which series that have been added up cannot tell.
+		ask.Labels = nil
+	}
 	cost := 0
 	switch {
 	case q.End != nil:
@@ -138,6 +141,7 @@ func (v *View) read(ctx context.Context, q query.Query, use func(reading) error)
 
 // gatherAndUse calls use with the result of an ask that takes so many bytes. The answer is that of its epoch, for an error to show.
 func (v *View) gatherAndUse(ctx context.Context, q query.Query, ask agent.Ask, a agent.Answer, cost int, use func(reading) error) error {
+	cost = costFor(q, cost)
 	release, err := v.gather(ctx, q, cost)
 	if err != nil {
 		return err
@@ -157,7 +161,7 @@ func (v *View) gatherAndUse(ctx context.Context, q query.Query, ask agent.Ask, a
 		return fmt.Errorf("%w: %w", query.ErrTooLarge, err)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		err = errors.New("peers did not reply in time")
+		err = errors.New("it was not fetched and added up in time: the nodes that have it are busy or out of reach, or it has too many series")
 	}
 	if err != nil {
 		return &UnavailableError{a, fmt.Sprintf("%s not available: %v", what, err)}

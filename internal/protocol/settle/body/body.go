@@ -245,7 +245,7 @@ func readAccount(r *wire.Reader, ofWindow bool) (a account) {
 
 // decodeHead returns a body without its figures, and whether those are a window. They follow in the reader.
 func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
-	r = wire.NewReader(encoded)
+	r = wire.NewReader(fullest(encoded))
 	head := wire.NewReader(r.Bytes(len(encoded)))
 	flags := head.Int(isWindowFlag | hasSectionsFlag)
 	isWindow = flags&isWindowFlag != 0
@@ -261,7 +261,7 @@ func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
 
 // Decode reads what Bytes returned, with only the metrics of some names, or all if none is given.
 func Decode(encoded []byte, names ...string) (b *Body, err error) {
-	if isStripe(encoded) {
+	if encoded = fullest(encoded); isStripe(encoded) {
 		return decodeStripe(encoded, names)
 	}
 	b, isWindow, r := decodeHead(encoded)

@@ -72,7 +72,7 @@ type selection struct{ metrics, labels []string }
 
 // selectionFor leaves out other labels as each of some large rows is decoded. To add up their series first would take tens of megabytes.
 func selectionFor(rows []settle.Row, metrics, labels []string) selection {
-	if bytesOf(rows) <= batchBytes {
+	if bytesOf(rows) <= batchBytes && !slices.ContainsFunc(rows, isBriefOnly) {
 		labels = nil
 	}
 	return selection{metrics, labels}
@@ -81,7 +81,7 @@ func selectionFor(rows []settle.Row, metrics, labels []string) selection {
 // decode returns a row's body. One that is malformed, or has epochs outside its period, is taken for one of no node.
 // Its nodes are then owed, and it spoils no other row's figures.
 func (f Figures) decode(row settle.Row, wanted selection) *Body {
-	first, last := f.span(row.In(max(row.Span, settle.Minute)))
+	first, last := f.span(row.Within())
 	if b, err := Decode(row.Body, wanted.metrics...); err == nil && b.liesIn(first, last) && (b.period != nil || row.Span > settle.Minute || row.Level == settle.History) {
 		b.coarsen(wanted.labels)
 		return b
@@ -219,22 +219,57 @@ func (f Figures) Over(rows []settle.Row, metrics []string, labels ...string) ([]
 			periods = append(periods, row)
 		}
 	}
-	defer f.Turns.Take(bytesOf(rows))()
 	wanted := selectionFor(rows, metrics, labels)
-	sum, err := fold(periods, func(row settle.Row) (*Body, error) { return f.closed(bookings[row.Period], wanted) }, func(parts []*Body) (*Body, error) {
+	return f.over(periods, bytesOf(rows), labels, func(row settle.Row) (*Body, error) {
+		defer f.Turns.Take(bytesOf(bookings[row.Period]))()
+		return f.closed(bookings[row.Period], wanted)
+	})
+}
+
+// BestOver implements settle.Figures.
+func (f Figures) BestOver(periods [][]settle.Row, metrics []string, labels ...string) ([]byte, error) {
+	if len(periods) == 1 && periods[0][0].Within().Span == settle.Minute && len(labels) == 0 { // as in each step of a graph
+		return f.Best(periods[0], metrics)
+	}
+	rivals := map[settle.Key][]settle.Row{}
+	var largest []settle.Row
+	for _, rows := range periods {
+		row := slices.MaxFunc(rows, func(a, b settle.Row) int { return len(a.Body) - len(b.Body) })
+		if !row.IsSubtotal() {
+			row.Period = row.Within()
+		}
+		rivals[row.Key], largest = rows, append(largest, row)
+	}
+	wanted := selectionFor(largest, metrics, labels)
+	return f.over(largest, bytesOf(largest), labels, func(row settle.Row) (*Body, error) {
+		defer f.Turns.Take(bytesOf(rivals[row.Key]))()
+		best, err := f.best(rivals[row.Key], metrics, labels)
+		if err == nil {
+			best.coarsen(wanted.labels)
+		}
+		return best, err
+	})
+}
+
+// over adds up the windows that read returns for some periods, oldest first, whose rows have so many bytes.
+// A turn lasts for one step, so that a long read holds up nothing else for long.
+func (f Figures) over(periods []settle.Row, bytes int, labels []string, read func(settle.Row) (*Body, error)) ([]byte, error) {
+	sum, err := fold(periods, read, func(parts []*Body) (*Body, error) {
+		defer f.Turns.Take(bytes)()
 		first, last := parts[0].window.First, parts[0].window.Last()
 		for _, part := range parts {
 			first, last = min(first, part.window.First), max(last, part.window.Last())
 		}
 		return join(first, last, parts)
 	})
-	if err == nil {
-		sum.coarsen(labels)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && rows[len(rows)-1].End()-rows[0].Start >= settle.Hour.Seconds() {
+	defer f.Turns.Take(bytes)()
+	if sum.coarsen(labels); periods[len(periods)-1].End()-periods[0].Start >= settle.Hour.Seconds() || len(periods) > 1 && bytes > pairBytes {
 		sum.window = sum.window.Compact()
 	}
-	return encode(sum, err)
+	return sum.Bytes(), nil
 }
 
 // join adds up windows of different epochs.
@@ -282,9 +317,13 @@ func choose(first, last int64, own, live *Body) (*Body, error) {
 	return best, err
 }
 
-// Best implements settle.Figures.
+// Best chooses among a history shelf's rows of one period. Given labels, it may leave out the others.
 func (f Figures) Best(rows []settle.Row, metrics []string, labels ...string) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
+	return encode(f.best(rows, metrics, labels))
+}
+
+func (f Figures) best(rows []settle.Row, metrics, labels []string) (*Body, error) {
 	if len(rows) == 0 {
 		return nil, errNoRows
 	}
@@ -310,7 +349,7 @@ func (f Figures) Best(rows []settle.Row, metrics []string, labels ...string) ([]
 		return nil, err
 	}
 	if kept != nil && len(rows) == 1 {
-		return kept.Bytes(), nil
+		return kept, nil
 	}
 	live, err := f.liveView(answers, wanted, summary.SidesBeside(own.period))
 	if err != nil {
@@ -324,7 +363,7 @@ func (f Figures) Best(rows []settle.Row, metrics []string, labels ...string) ([]
 	if err == nil && kept != nil {
 		best, err = larger(first, last, kept, best)
 	}
-	return encode(best, err)
+	return best, err
 }
 
 // larger chooses between what was rolled up of a period, and what the tree has of it since.

@@ -28,7 +28,7 @@ func isStripe(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == st
 
 // ReadStripe returns the slice of a stripe's total that a live row holds, and the row's counts.
 func ReadStripe(encoded []byte) (part *summary.Summary, counts *Body, err error) {
-	r := wire.NewReader(encoded)
+	r := wire.NewReader(fullest(encoded))
 	mark, inner := r.Byte(), r.Bytes(len(encoded))
 	if mark != stripeMark || isStripe(inner) {
 		return nil, nil, wire.ErrMalformed
