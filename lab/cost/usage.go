@@ -6,16 +6,12 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// cpu returns what the fleet has used so far. It is far quicker than /proc, so that all fleets are read before the close.
+// cpu returns what the fleet has used so far. That is quick, so all fleets are read before the close.
 func (f *fleet) cpu() (sum time.Duration) {
 	for _, p := range f.processes {
-		var used unix.Timespec
-		_ = unix.ClockGettime(int32(^p.Process.Pid<<3|2), &used) // the id that clock_getcpuclockid gives
-		sum += time.Duration(used.Nano())
+		sum += p.CPU()
 	}
 	return sum
 }
