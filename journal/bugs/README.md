@@ -264,6 +264,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it showed |
 | --- | --- |
+| [requests-to-a-dead-keeper](requests-to-a-dead-keeper.md) | Under churn a node held a third more memory, and its rows waited a minute. |
 | [the-demo-called-a-start-broken](the-demo-called-a-start-broken.md) | The demo's checker could not tell whom a starting fleet counted. |
 | [the-demo-and-sigterm](the-demo-and-sigterm.md) | The demo failed when it was ended. |
 | [totals-from-a-faulty-peer](totals-from-a-faulty-peer.md), [a-ledger-that-cannot-be-read-back](a-ledger-that-cannot-be-read-back.md) | A faulty peer could stop an agent, or spoil its state. |
