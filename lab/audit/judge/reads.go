@@ -45,7 +45,7 @@ func (j *judge) checkReads(epoch int64, side, prompt []*process, row *epochRow) 
 	var first *sighting
 	for _, p := range side {
 		for _, s := range p.answers[epoch] {
-			isItemized := s.Kind == record.Itemized && s.body.hasFigures() // A window is judged by these, so they may omit nobody either.
+			isItemized := s.Kind == record.Itemized && s.body.hasFigures()                               // A window is judged by these, so they may omit nobody either.
 			if s.Kind != record.Queried && !isItemized || !j.owedFigures(p, epoch) || s.query.byRegion { // a breakdown may die with its holders
 				continue
 			}
