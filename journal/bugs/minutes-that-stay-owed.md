@@ -34,12 +34,13 @@ Later checks of real agents found four more. We looked for one rule behind them.
 
 `TestForgettingWhomWindowsNameEndsEveryWait` restarts nodes on any disk, and then forgets whomever windows name. In its first form 19 of 80 seeds failed, and with the first mend 2 of 240. Those had a process that crashed before it made a row, after one that had stopped. With that case too, 1 of 800 failed, in which a start cut a stop short. That one is not traced. As it stands, with loss and pauses, 400 of 400 pass.
 
-A further check found two more of the first kind:
+A further check, and random schedules, found three more:
 
 | Case | Cause | Now |
 | --- | --- | --- |
 | A pod joined an empty site, and ended within an epoch. All later minutes waited for that site. | A newcomer skipped any end of a wait from before its time, to keep rows from multiplying under churn. | It does so only if the roster has another node that ran for six epochs after that. |
 | Two nodes with full disks restarted inside a cut. The cut's minutes waited for them while they ran. | A full disk costs the log its table, so the next process begins as a newcomer. It knew its predecessor by the folder's note, and stopped awaiting it, but covered none of its epochs. | It covers those that neither the log nor the keepers have. 24 of 24 simulated fleets failed before, and none after. |
+| A site's last node died just after a cut. The cut's minutes were owed, and named nobody. | It had delivered its own id, and not the vacant ones around it. No node has the ids at the ends of such a gap. | A gap in a region that is wholly silent names that region. |
 
 **Found on the way.** Five real agents crashed in consecutive epochs, and were forgotten. Their minute said `written_off: 1`. A node counts once if its write-off goes on from one epoch to the next, and each claim went on though its successor had delivered the next epoch. That is now checked within a minute. Across a minute's end, two such nodes can still count as one.
 

@@ -119,3 +119,26 @@ func TestNodesThatAreWrittenOffInTurnAllCount(t *testing.T) {
 		t.Errorf("the minute has %d written off (final: %v)", r.Window.WrittenOff, r.Final)
 	}
 }
+
+// While it ran alone it had no majority's names, so its rows cover its own id and none of its site's others.
+func TestASiteWhoseLastNodeLeftOnlyVacantIdsOwedIsNamed(t *testing.T) {
+	t.Parallel()
+	const lone = 4
+	w := &writers{startWith(t, inRegions(t, ordinary, 4, 1), sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
+	w.until(w.midway(5))
+	from := w.writeFor(2 * time.Minute)
+	crash(w.fleet, span(0, lone))
+	w.writeFor(2 * time.Minute)
+	w.startAll(span(0, lone), scenario.SameDisk)
+	w.until(w.Now() + 10*time.Second)
+	w.Kill(lone)
+	to := w.writeFor(4*time.Minute) - 2*time.Minute
+	if awaited := w.openMinutes(from, to); len(awaited) == 0 {
+		t.Error("no window waits for the site")
+	}
+	testtool.Must(t, w.forget(0, 1, 0))
+	w.writeFor(2 * time.Minute)
+	if awaited := w.openMinutes(from, to); len(awaited) > 0 {
+		t.Errorf("windows still wait for %v", awaited)
+	}
+}

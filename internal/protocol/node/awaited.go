@@ -74,7 +74,7 @@ func (n *Node) findAwaited(windows []past.Figures, lapses *past.Lapses, done fun
 		}
 		n.members.Identify(unnamed, func(found map[ident.Prefix][]roster.Identity) {
 			for i, f := range windows {
-				windows[i].WaitingFor = namesOf(first(f), found)
+				windows[i].WaitingFor = n.namesOf(first(f), found)
 			}
 			done()
 		})
@@ -84,11 +84,12 @@ func (n *Node) findAwaited(windows []past.Figures, lapses *past.Lapses, done fun
 	})
 }
 
-// namesOf leaves out the debtors of which nothing is known. So too a node with no name, which would pass for its whole region.
-func namesOf(debtors []summary.Debtor, found map[ident.Prefix][]roster.Identity) (names []roster.Identity) {
+// namesOf leaves out the debtors of which nothing is known. So too a node with no name, which would pass for its whole region,
+// unless all of that is silent: its last node may have left only the vacant ids around it uncovered.
+func (n *Node) namesOf(debtors []summary.Debtor, found map[ident.Prefix][]roster.Identity) (names []roster.Identity) {
 	for _, d := range debtors {
 		for _, id := range append(found[d.Nodes], roster.Identity{Name: d.Name, Region: d.Region}) {
-			if id.Region != "" && (id.Name != "" || d.Nodes.Depth() == ident.RegionDepth) && !slices.Contains(names, id) {
+			if id.Region != "" && (id.Name != "" || d.Nodes.Depth() == ident.RegionDepth || n.isSilentRegion(id.Region)) && !slices.Contains(names, id) {
 				names = append(names, id)
 			}
 		}
@@ -97,4 +98,14 @@ func namesOf(debtors []summary.Debtor, found map[ident.Prefix][]roster.Identity)
 		return cmp.Or(cmp.Compare(a.Region, b.Region), cmp.Compare(a.Name, b.Name))
 	})
 	return names
+}
+
+// isSilentRegion reports whether the latest answer expects nodes in a region, and has none of them.
+func (n *Node) isSilentRegion(name string) bool {
+	t := n.latest().Total
+	if t == nil {
+		return false
+	}
+	row := total.RowIn(t.Regions(), name)
+	return row.Expected > 0 && row.Present() == 0
 }
