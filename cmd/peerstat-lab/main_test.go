@@ -32,9 +32,10 @@ func TestBenchPrintsItsOwnCommandFirstAndTheFiguresLast(t *testing.T) {
 
 func TestTheDaysOfOverloadSayWhatTheyRunAndWhatNodesSend(t *testing.T) {
 	for day, want := range map[string]string{
-		"cold":    "--cost 800µs --spike 1 --slow 1 --per-core 125 --batch=true --cold=true",
-		"unequal": "--cost 600µs --spike 1 --slow 2 --per-core 100 --batch=true --cold=true",
-		"queue":   "--capacity 600",
+		"cold":               "--cost 800µs --spike 1 --slow 1 --per-core 125 --batch=true --cold=true",
+		"unequal":            "--cost 600µs --spike 1 --slow 2 --per-core 100 --batch=true --cold=true",
+		"queue":              "--capacity 600",
+		"loss --per-core 20": "--cost 170µs --spike 1 --slow 1 --per-core 20 --batch=true --cold=false",
 	} {
 		code, out, errs := execute("bench --nodes 20 --epochs 1 --seed 1 --day " + day)
 		if code != 0 || !strings.Contains(out, want) || !regexp.MustCompile(`\nepoch +all .* offer`).MatchString(out) {
