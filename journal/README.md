@@ -23,7 +23,7 @@ These decisions shape the rest.
 | [replacing-the-engine](replacing-the-engine.md) | Why was the engine replaced, and what did that gain and cost? |
 | [dense-days](dense-days.md) | How do real agents compare with earlier commits? |
 | [the-disk-at-the-close](the-disk-at-the-close.md) | Why do agents that share a host wait longer since they keep a log? |
-| [a-cheaper-epoch](a-cheaper-epoch.md) | What wakes an agent in a calm epoch, what does it sync, and which of those can go? |
+| [a-cheaper-epoch](a-cheaper-epoch.md) | What does a calm epoch cost an agent, what does it sync, and which of that can go? |
 | [parents-and-rolls](parents-and-rolls.md) | Should a node send to one parent or to several? |
 | [how-rolls-travel](how-rolls-travel.md) | How does a part say who is in it, in few bytes? |
 | [one-allowance](one-allowance.md) | How much may a node send when things go wrong? |

@@ -1,99 +1,126 @@
 # A quarter less CPU for a calm epoch
 
-With 156 agents to a core, the CPU of a calm epoch decides whether the answer is on time. With one write and one watcher, an epoch of 10 s took 12 to 15 ms, 200 wake-ups and 6 or 7 syncs.
-The aim was 5 ms, of which 1.5 in the first second, 2 syncs and 4 MB of private memory. **All four are missed.** This says what was won, and what holds the rest.
+With 156 agents to a core, each millisecond that all spend at the close is 0.16 s of waiting. [The dense day](where-the-time-goes.md) showed that this alone is over the limit.
 
-**None of it is in the agent yet.** The four changes are [a series for `git am`](a-cheaper-epoch.patch), and "now" below means with them. They wait until the known losses are mended.
-The first two are worth taking. The last two keep data off the disk for longer, and gain little. With the whole series, 20,000 agents on [the dense day](where-the-time-goes.md) took 9 to 11 ms in a calm epoch, against 11 to 12.
+| For each agent and epoch | Aim | ac96335f | Now |
+| --- | --- | --- | --- |
+| CPU, ms | 5 | 7.9, 8.6, 8.9 | **6.1, 6.4, 6.8** |
+| In the first second | 1.5 | 2.2, 2.4, 2.6 | **1.9, 1.9, 1.9** |
+| Syncs | 2 | 7.2, just before these changes | **4.8** |
+| System calls | | 740, likewise | 450 |
+| Private memory, MB | 4 | 6.0 | **6.0** |
+
+**All four aims are missed.** The profile is now flat: the rest is the answer's own path, the disk's promises, and cold caches.
 
 ## How it was measured
 
-`go run ./lab/cost OLD NEW...` runs a fleet of each build side by side. Here each had 60 agents in five regions, on three virtual cores of a busy host, over loopback and on ext4 with no journal.
-One build cost from 11.7 to 15.2 ms in different runs, so compare only within a run. Two fleets of one build in the same run differed by 0.6 ms, so smaller gains are unsure.
+`go run ./lab/cost -agents 156 -cores 0,2,4 PROGRAM...` runs a fleet of each build side by side, each packed on one core. Every agent has one write an epoch and one watcher, over loopback.
+The tables are three runs on 32 idle virtual cores, with nine fleets on one disk, and the cores and the order drawn afresh. Syncs and calls are from one run of 60 agents a build, on a busy host.
 
-The first version read `/proc` just before each close. With eight fleets that took until after it, and the last fleets seemed to spend 0.6 ms in the first second. It now reads the processes' CPU clocks.
+On a busy host the same build costs 9 to 15 ms, so compare only within a run. Two fleets of one build differed by up to 0.4 ms, and by 0.15 in the first second.
 
-## What wakes an agent
+Three things gave false readings:
 
-| Timer | In an epoch | Reason |
-| --- | --: | --- |
-| A sign that the process runs | 50 | To tell a pause of 4.8 s from one of 5 s, it must know when that began. |
-| The node's pulse | 4.6 | To see a short pause between other timers |
-| Settlement | 2.9 | Two beats, and its sender's pace |
-| Contacts | 2.6 | Swaps and their waits |
-| The calendar; the engine | 2.1; 2.1 | The close, the last call and the deadline, and the next epoch's parents |
-| Recall | 1.1 | |
-| The search for problems and for new local addresses | 1.7 | Every 6 s |
-| The stream's comment | 1 or 2 | Clients are promised one after 5 s of silence. |
-| Waits before a sync | 5 | Below |
-
-`awaitDecision` and `awaitLogCheck` poll only after a pause or a start.
-
-| Sync | Before | Now | Reason |
-| --- | --: | --: | --- |
-| The write's file, and its folder | 2 | 2 | A logged write outlasts a power cut after a second. Each epoch's writes begin a file, which no old backup can overwrite. |
-| The checkpoint | 1 | 1 | It is in the epoch's old file. |
-| The answer's row, when it first comes and when it is final | 2 | 2 | An answer must be the same after a crash, and outlast one of the whole fleet. |
-| Other rows | 1.5 | 0.3 | |
-| The saved state, and its folder | 0.3 | 0.3 | Once a minute |
-
-Under `perf`, which makes an epoch 18 ms, the scheduler and the poller took 4.8, the node's step 2.9, the monitor thread 1.6, syncs 1.1, and the 50 signs 2 more outside the scheduler.
+- `perf -p` makes each switch of thread dear, and so blamed the runtime's monitor for 15%. `perf -C` gives it 7%.
+- A minute after its start, each log writes one snapshot at a close. So the warm-up is eight epochs.
+- Reading `/proc` before a close took until after it. The tool reads the processes' CPU clocks.
 
 ## What each change gains
 
-Each row adds to the one above. The three runs started the fleets in different orders. In the first two, the last two rows also had the chores of the next section, whose own gain is left out of theirs.
+Each row adds to the one above.
 
-| | CPU, ms | Its own gain | In the first second |
+| | CPU, ms | In the first second | The last watcher's wait, ms |
 | --- | --- | --- | --- |
-| Before | 11.7, 15.2, 12.8 | | 2.9, 3.6, 3.2 |
-| No reads of the timer, and one system call for the oscillator | 11.6, 15.0, 12.4 | 0.1, 0.2, 0.4 | 2.9, 3.6, 3.1 |
-| **The signs come from a thread of their own** | 9.1, 12.2, 10.1 | **2.4, 2.8, 2.3** | 2.6, 3.4, 2.9 |
-| The checkpoint shares the next write's sync | 8.9, 11.8, 10.3 | 0.3, 0.1, −0.2 | 2.5, 3.2, 2.7 |
-| Other rows share an answer's sync | 8.5, 11.5, 9.6 | 0.4, 0.4, 0.7 | 2.4, 3.1, 2.7 |
+| Before | 8.0, 8.6, 8.6 | 2.4, 2.3, 2.5 | 308, 291, 323 |
+| No reads of the timer, and one call for the oscillator | 7.8, 8.4, 8.8 | 2.3, 2.5, 2.5 | 276, 341, 318 |
+| **Signs of life come from a thread of their own** | 6.9, 7.0, 7.5 | 2.2, 2.3, 2.5 | 334, 319, 330 |
+| The checkpoint shares the next write's sync | 7.1, 7.1, 7.3 | 2.1, 2.1, 2.3 | 331, 329, 346 |
+| **Garbage is collected between closes** | 6.4, 6.3, 6.9 | 1.8, 1.8, 2.0 | 243, 250, 310 |
+| An answer's early copy is stored at a deadline | 6.5, 6.5, 7.4 | 1.9, 1.7, 2.0 | 279, 245, 305 |
+| A strained node makes its row 1.5 s after the close | 6.7, 6.2, 7.2 | 1.9, 1.7, 1.9 | 289, 232, 283 |
+| Other rows share an answer's sync | 6.1, 6.4, 6.8 | 1.9, 1.9, 1.9 | 285, 316, 281 |
 
-ac96335f took 12.8 and 3.1 ms in the third run. Wake-ups fell only from 184 to 203, to 165 to 191, and private memory stayed at 6 MB.
+So the wait gains little: its worst epoch fell from 360 to 370 ms, to 310 to 320.
 
-**The thread** looks to the runtime like one long system call, in which it sleeps and reads the clock. That takes two of the runtime's private functions, which Go has promised to keep.
-Its beats fall on multiples of 200 ms, so one interrupt serves all the agents of a host. In one run the old timer cost 3.5 ms, a thread on its own phase 1.6, and this one 0.7. An agent that is alone on its host gets the 1.6.
+**The thread.** To tell a pause of 4.8 s from one of 5 s, an agent must note five times a second that it runs. Linux can say when a signal stopped a process, but not when a hypervisor did.
+The thread looks to the runtime like one long system call, in which it sleeps and reads the clock. That takes two private functions of the runtime, which Go has promised to keep. Its beats fall on multiples of 200 ms, so one interrupt serves a host.
+Two public ways had the same beats. In one run the thread's agents took 11.6 and 11.9 ms, those with a periodic `timerfd` 13.2, and those with a goroutine in `clock_nanosleep` 15.4.
 
-A beat shows that the process runs, and no longer that Go's scheduler does. So beats stop while the node is being called, and at the time of its next timer, which is a second away at most.
-If only the node's thread is starved, a stall can thus seem up to a second shorter than it did. Of 19 real agents on busy cores, in three tries each, none was flagged after a pause of 4.70 s and all were after 5.03 s.
+A beat shows that the process runs, and not that Go's scheduler does. So beats stop while the node is being called, and at the time of its next timer, which is a second away at most.
+If only the node's thread is starved, a stall can seem up to a second shorter. Of 19 real agents on busy cores, in three tries each, none was flagged after a pause of 4.70 s and all were after 5.03 s.
 
-**The checkpoint** waits half an epoch at most. It first waited 5 s with any epoch, but recovery takes a log that lacks two closes for an old copy. The gain in CPU needs a write in that time, as the benchmark has. Without one the sync only moves away from the close.
+**The collector** was meant to run once a minute, and ran every 10 to 30 s. An epoch makes only 150 KB of garbage, but the runtime counts a span as used once it allocates from it, which probably took most of a 2 MB heap's room.
+A collection costs 1.3 ms, and over half of that work fell in the first second. The heap now has 4 MB of room, and a timer collects at a random moment clear of the closes. That costs 0.3 MB.
 
-## On one disk with a journal
+**The row** leaves a calm node with its first answer, so that a lost disk takes little. That promise keeps it at the close. A strained node holds it until 2 s anyway, and so now makes it late too.
+The table's fleets were not far enough behind to show that. With about 200 agents on a core of a busy host, the first second fell by 0.36, 0.25 and 0.18 ms in three runs, and the wait by 95, 25 and 5 ms.
+The price is that a crash in those 1.5 s marks the closed epoch `incomplete` too. No write is lost.
 
-560 agents shared an ext4 with a journal, on a loop device. Each build ran once, one after the other, so the host's own disk may have differed.
+## The syncs
 
-| In a calm minute | Before | Now |
-| --- | --: | --: |
-| CPU for each agent and epoch, ms | 11.5 | 10.4 |
-| System calls, likewise | 763 | 510 |
-| Syncs, likewise | 6.9 | 5.7 |
-| The journal's commits | 2,857 | 1,586 |
-| A sync's wait: median; 99th percentile, ms | 12; 83 | **21; 205** |
+| Sync | In an epoch | Why it stays |
+| --- | --: | --- |
+| The write's file, and its folder | 2 | A logged write outlasts a power cut after a second. Each epoch's writes begin a file, since [an unpacked backup once overwrote a shared one](bugs/a-row-rebuilt-across-a-gap.md). |
+| The checkpoint | 1 | It is in the epoch's old file. In the new one it would share a sync, but that file would have to be made at the close. |
+| The final answer, with the next one's early copy and most other rows | 1 | An answer must be the same after a crash, and is in no write log. |
+| Other rows, and the saved state | The other 0.8 | |
 
-With 280 agents of each build side by side, on a disk each, the commits fell from 1,853 to 1,012, and the CPU from 12.1 to 9.3 ms.
-So the journal does less, but agents still queue for it, and perhaps for longer. The likely cause is that the remaining syncs come at the same three moments on every agent. 1,250 were not run.
+The early copy and the gathering of rows work only together: with the first alone there were 6.9 syncs, since the node's own row took the one that it freed.
+A keeper may now hold a peer's row for 6 s before it is on disk, and not 1 s. The sender's log keeps it until a keeper proves that its disk has it, and the simulator holds such rows back for 10 s.
+
+Stops are no slower: 32 of each build took 0.07 s at the median, and 0.9 s at most.
+
+A checkpoint waits half an epoch at most, since recovery takes a log that lacks two closes for an old copy.
+
+An earlier run had 560 agents on one ext4 with a journal, without the early copy's change. The journal's commits fell from 2,857 a minute to 1,586, but a sync's median wait rose from 12 to 21 ms, and its 99th percentile from 83 to 205.
+So agents may still queue for a shared journal. 1,250 were not run on one.
 
 ## What failed
 
 | Try | Result |
 | --- | --- |
-| All rows wait 7.5 s, for one sync an epoch | `TestHistoryOutlivesACrashOfTheWholeFleet` and `TestARestartGivesNoFinalAnswerAPeersExpect` failed. Answers are in no write log, so they keep their second. |
-| [Chores](a-cheaper-epoch-chores.patch) start at a tick of the node, and never at the close | 0.2, −0.1 and 0.3 ms, for 55 lines |
-| Never waking the monitor thread for a job or a watcher | 10 fewer wake-ups, and no less CPU |
-| 5 ms of timer slack, in place of 1 | 30 fewer wake-ups, and no less CPU |
+| [Step only the log and settlement](a-cheaper-epoch-due.patch), if nothing else is due or has had a message | The steps took 3.07 ms against 3.16, and the agent 13.4 against 12.7 and 13.1. It also redraws every seeded run. |
+| The program's code in huge pages | 3 to 4% less CPU, for 2.6 MB more resident |
+| Its constants too | 8 to 12% less, but all 27 MB are then mapped, which the promise about idle memory has no room for |
+| Never waking the monitor for a job, a watcher or a stream's write | Nothing |
+| 5 ms of timer slack, in place of 1 | 35 fewer wake-ups, and no less CPU |
+| All rows wait 7.5 s, for one sync an epoch | `TestHistoryOutlivesACrashOfTheWholeFleet` and `TestARestartGivesNoFinalAnswerAPeersExpect` failed. |
+| [Chores](a-cheaper-epoch-chores.patch) start at a tick of the node, and never at the close | 0.2, −0.1 and 0.3 ms, for 55 lines. They are 1% of the first second. |
 | A pulse of 4 s; `SCHED_BATCH`; stacks that never shrink | Within the noise |
-| `GOGC=25` | 5.6 MB in place of 5.9. A lone agent with 0.7 MB live has 4.2 MB three seconds after its start. |
+| `GOGC=25` | 5.6 MB in place of 5.9 |
 
-All but the first two rows are from one run. The wrong guess was that the count of wake-ups is the cost. The monitor's are cheap, and `perf` makes them look dear.
-What costs is running much code with cold caches: a step of the node takes about 85 µs, and an epoch has about 40.
+Two guesses were wrong. The first was that the count of wake-ups is the cost. The second was that polling every part of the node wastes 2 ms.
+By the profile that is about 1 ms in 10 at most, half of it in the engine, and little of it in the first second. Most of a step is work that was due, on cold caches.
 
 ## What is left
 
-- **Steps.** Each timer and datagram steps every part of the node. Stepping only the part that is due could save up to 2 ms, by estimate, but every part now relies on being polled.
-- **The signs.** Without any, an epoch takes 0.7 ms less. Linux can tell exactly how long a signal or the freezer stopped a process, but not a hypervisor, so the promise about pauses would be weaker there.
-- **Syncs.** Two an epoch means giving up the second in which an answer is saved, or keeping answers and checkpoints in the same file as the writes.
-- **The close** still makes the node's row and writes its checkpoint, since peers are promised the writes as soon as there is an answer.
-- **A start** makes 30 syncs in its first ten seconds, and 45 in its first half minute in a fleet that is growing.
+On a busy host, where the first second takes 2.3 ms and the epoch 10:
+
+| In the first second | ms |
+| --- | --: |
+| Datagrams, with their replies | 1.0 |
+| The close's own tick, and its offers | 0.5 |
+| Rendering and writing the watcher's event | 0.3 |
+| The scheduler, the monitor and the beats | 0.4 |
+
+No function takes over 3% of an epoch. The next gain at the close is fewer datagrams, and not cheaper ones.
+
+## Memory
+
+The promise about idle memory went from 23 MB to 30, but the agent did not grow. 23 was already untrue: ac96335f's own manual measured 26.5.
+Lone agents side by side, three minutes old, had 28.4 MB resident and 4.7 private at ac96335f, 29.0 and 4.8 before these changes, and 30.2 and 4.3 with the collector's timer.
+
+The rest is the program's file, of which the kernel maps four fifths. Only a smaller program would lower that. Alerts' templates call methods by name, so the linker must keep every exported method.
+
+## The simulator's cost
+
+156 real agents on one core wait 0.28 s for their last answer. On the same code, 100, 200 and 300 µs an event added 0.12, 0.37 and 0.58 s to a simulated fleet of that size.
+So `scenario.AgentCost` is 170 µs, and `--per-core` alone charges it. The manual had said 100. That is an idle host's cost: a busy one's is up to half as much again.
+
+## A write across a heavy close
+
+With 3,000 labelled requests a second on each of six agents, on two cores, a small write's 99th percentile was 205 ms in the first second, and 3 to 8 ms in the others. This is not mended.
+
+Freezing the series and making the row take all of the runtime's threads. A write passes through the poller, the handler, the log's writer and the handler again, and each waits for those jobs to be preempted.
+With `GOMAXPROCS=4` it was 131 ms, and with 8 it was 81. Splitting and encoding the stripes also hold the node's mutex.
+More threads than cores would use up a container's quota early, so the cure is to take those two out of the mutex, and to give each long job a thread only while it runs.

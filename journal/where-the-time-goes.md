@@ -66,7 +66,7 @@ At 200,000 an agent sent 70 to 90 datagrams and took 25 ms of CPU in a calm epoc
 | Answers that could be recomputed | 738,705, all right | None. No sum or count was too high. |
 | Reads of settled minutes | 28 of 32 exact and final. Four took over 12 s. | 278 of 320 within what was confirmed or in doubt, and none final. 42 failed. |
 
-With [the cheaper agent](a-cheaper-epoch.md), the same 16 machines held 20 of 24. Three of its four misses came while one machine lost half its CPU, or just after.
+With a first form of [the cheaper agent](a-cheaper-epoch.md), the same 16 machines held 20 of 24. Three of its four misses came while one machine lost half its CPU, or just after.
 
 ## What to do next
 
