@@ -89,6 +89,10 @@ These have the same seeds on both sides. *After* has all that ships, but for the
 
 With the three round trips, 36 queue runs had every epoch whole. Their median p99 was 1.06 s against 0.93, and their mean 6.8 KB against 6.4.
 
+**As it ships, at 00b26cd9, 4 of the large day's 48 epochs took over 1 s,** and the median 0.66 s. The worst took 2.5 s, and the others 1.01 to 1.18 s. The mean was 9.3 KB.
+That is worse than the table's row, which has other losses and lacks the three round trips and [the greetings to every contact that a total may lack](cheap-joining.md). I did not tell those causes apart.
+Three of the four began on the shared cores of small regions, whose waits were stretched by 45 to 230 ms for each exchange. In the worst the leaf was strained, so the rule was off. In the fourth both parents died with a leaf's part.
+
 The large day at 16,000 nodes ran once, for 10 epochs, with `gate` and `watch` too. First was 0.95 s, and 0.52 s at the median. The mean was 8.8 KB, and the busiest node sent 0.26 MB.
 
 ## What failed, and wrong guesses
@@ -98,11 +102,14 @@ The large day at 16,000 nodes ran once, for 10 epochs, with `gate` and `watch` t
 - **The rule only for parents within 60 ms.** That gave 1.10 s, but round trips on busy cores pass 60 ms too, and 5 of 48 epochs of the large day took over 1 s.
 - **That a node can tell a calm host from the queue run.** Parents are timed only at closes, so the queue is part of their usual round trip, and `Queueing` shows little. Options that were guarded by it did their harm anyway.
 - **`gate`, for the third time.** It is the best cure for usual epochs, and again slowed the queue run. A likely reason, not traced, is that a gateway's early offer meets the queue with a timeout that was learned without one.
-- **That both parents dying with the parts needs a watchdog.** By the odds it strikes one epoch in 30 at 200,000 nodes, but no epoch without `watch` showed it.
+- **That both parents dying with the parts needs a watchdog.** By the odds it strikes one epoch in 30 at 200,000 nodes, but it showed in only one of the slow epochs that were traced, and cost 1.01 s.
+- **That a root's successor may trust any bridge.** The new timings made a test meet an old fault. A stripe lent the headline a bridge to the successor's own child, whose way led to the dead root, and a latecomer waited 3.2 s. Such a bridge is no longer lent.
 
 ## What is left
 
 - That case still waits for the leaves' poll, at 0.9 s.
 - A part that misses the first total costs at least 250 ms more, so the slowest epochs lie around 1 s.
 - The rule does nothing on strained hosts.
+- The root still waits its whole time for a node that stood in for a gateway in the last epoch, and has since fallen silent.
+- Nothing was run above 16,000 nodes, or on real agents.
 - With 1,000 nodes, a gateway's wait for a region that has just been cut off keeps the slowest epochs over 0.6 s.
