@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
@@ -51,6 +53,27 @@ func (s *selection) hazardIn(ctx context.Context, r agent.Result, metrics []*sum
 	if len(q.Metrics) == 0 && q.MinCoverage > 0 {
 		return "no node reported a metric that the selector passes"
 	}
+	if !s.byRegion() {
+		return refusalOf(ctx, r, q)
+	}
+	// Each region has series of its own, and a small one can be cut off while the fleet is converged.
+	hazard := doubt("the figures have no region that the selector passes")
+	for _, region := range r.Regions {
+		if !s.passes(regionLabel, region.Name) {
+			continue
+		}
+		var err error
+		if q.Regions, err = with(nil, labels.MustNewMatcher(labels.MatchEqual, regionLabel, region.Name)); err != nil {
+			return doubt(err.Error())
+		}
+		if hazard = refusalOf(ctx, r, q); hazard != "" {
+			return doubt(fmt.Sprintf("in the region %q, %s", region.Name, hazard))
+		}
+	}
+	return hazard
+}
+
+func refusalOf(ctx context.Context, r agent.Result, q query.Query) doubt {
 	a, err := render.Build(ctx, r, q)
 	if err != nil {
 		return doubt(err.Error())

@@ -24,6 +24,9 @@ func TestASafeQueryGivesTheWholeResultOr503(t *testing.T) {
 			}
 		}
 	}
+	smallCut := func(s *script) {
+		s.cut, s.owes, s.regions = lately, true, append(strings.Fields("a b c d e f g h i"), s.regions...)
+	}
 	for name, c := range map[string]struct {
 		query, minCoverage string
 		fault              func(*script)
@@ -34,6 +37,10 @@ func TestASafeQueryGivesTheWholeResultOr503(t *testing.T) {
 		"a rate in a cut":                {query: rate, fault: func(s *script) { s.cut, s.owes = lately, true }, refusal: "covers 1 of the 2 nodes"},
 		"a level in a cut":               {query: level, fault: func(s *script) { s.cut, s.owes = lately, true }, refusal: "covers 1 of the 2 nodes"},
 		"a region beyond a cut":          {query: `sum(rate(peerstat_fleet_total{metric="requests",region="sin"}[30s]))`, fault: func(s *script) { s.cut, s.owes = lately, true }, refusal: "partial"},
+		"a small region beyond a cut":    {query: `sum(rate(peerstat_fleet_total{metric="requests",region="sin"}[2m]))`, fault: smallCut, refusal: `in the region "sin"`},
+		"each region in that cut":        {query: `sum by (region) (rate(peerstat_fleet_total{metric="requests"}[2m]))`, fault: smallCut, refusal: `in the region "sin"`},
+		"another region in that cut":     {query: `sum(rate(peerstat_fleet_total{metric="requests",region="fra"}[2m]))`, fault: smallCut},
+		"the fleet in that cut":          {query: rate, fault: smallCut},
 		"a cut before the range":         {query: rate, fault: func(s *script) { s.cut, s.owes = earlier, true }},
 		"no keepers":                     {query: rate, fault: func(s *script) { s.keepersGone = true }, refusal: "settled view is out of reach"},
 		"a dead feeder":                  {query: rate, fault: unfed(lately, "sin"), refusal: "comes whole from 1 of 2"},

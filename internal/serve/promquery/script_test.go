@@ -48,7 +48,8 @@ type script struct {
 	*agent.Agent
 	t *testing.T
 	// writes returns a region's writes in an epoch, or nil if its node was not running.
-	writes func(epoch int64, region string) []*summary.Batch
+	writes  func(epoch int64, region string) []*summary.Batch
+	regions []string
 	// cut are the epochs whose live answers lack sin. The settled view has it, unless it still owes them.
 	cut  span
 	owes bool
@@ -78,7 +79,7 @@ type script struct {
 
 func newScript(t *testing.T, writes func(epoch int64, region string) []*summary.Batch) *script {
 	t.Helper()
-	s := &script{t: t, writes: writes, mux: http.NewServeMux()}
+	s := &script{t: t, writes: writes, regions: regions, mux: http.NewServeMux()}
 	s.view = render.NewView(s)
 	Register(s.mux, s.view)
 	return s
@@ -109,7 +110,7 @@ func (s *script) figures(epoch int64, settled bool) (r agent.Result) {
 	r.Age = now.Sub(time.Unix(10*(epoch+1), 0)) - s.early
 	var parts []*summary.Summary
 	var rows []total.Region
-	for _, name := range regions {
+	for _, name := range s.regions {
 		batches := s.writes(epoch, name)
 		if batches == nil || epoch > newest || !settled && epoch < ago(time.Hour) {
 			continue
@@ -135,7 +136,7 @@ func (s *script) figures(epoch int64, settled bool) (r agent.Result) {
 	fleet := must(summary.Merge(epoch, ident.Fleet, slices.Clone(parts), summary.Names{}))
 	fleet.Dated = epoch == s.tookDated
 	r.Total, r.Figures.Summaries, r.Expected, r.Status, r.Reason = total.New(fleet, rows), []*summary.Summary{fleet}, len(rows), node.Converged, ""
-	if len(parts) < len(rows) {
+	if !total.NearlyAll(len(parts), len(rows)) {
 		r.Status = node.Partial
 	}
 	return r
