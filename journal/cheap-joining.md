@@ -98,7 +98,7 @@ The figures are the nodes that most answers counted, as a mean of seeds 1 to 8.
 | A node that was referred spares the seeds its searches for 20 s | 1,421 | 1,451 | 3 |
 | **The same with 32 hellos**, on seeds 1 to 6 | 1,215 | 1,347 | 0 |
 
-We kept 32, so that a seed's stall does not make a crowd of a few dozen agents. Asking one's own seed later, and greeting nobody for 40 s, gained nothing on three seeds each.
+On a later commit, two more fleets counted only 992 and 982 with 32. We kept 32, so that a seed's stall does not make a crowd of a few dozen agents. Asking one's own seed later, and greeting nobody for 40 s, gained nothing on three seeds each.
 
 We had blamed the fuller swaps of 472b400e, since one fleet fell from 1,372 to 837 with them. But fleets that differ only in their seed counted from 581 to 1,475, and one byte more in a welcome moved another from 1,417 to 1,497. One fleet says little.
 
