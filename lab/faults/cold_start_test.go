@@ -69,6 +69,7 @@ func BenchmarkJoining(b *testing.B) {
 				epoch, f.Now(), counted, whole, f.leastConverged(), time.Since(began).Seconds(), live[0].Value.Uint64()/1000/uint64(len(f.all)),
 				f.sentToJoin(epoch+1), f.sentPerNode(epoch), largest(f.Record().Traffic[epoch].Leading, len(f.all)/100))
 		}
+		fmt.Printf("checked %d answers\n", f.check().Answers)
 	}
 }
 
