@@ -16,8 +16,8 @@ const (
 	// A crowd is over crowdSize nodes that join through one peer, or over crowdRate of them a second.
 	crowdSize, crowdRate = 192, 20
 	joinGap              = time.Second / crowdRate
-	// So are crowdBatch nodes whose hellos have waited together. A seed that is short of CPU never serves enough to tell by their rate.
-	crowdBatch = 32
+	// So are leastCrowd nodes once crowdBatch hellos have waited together. A seed that is short of CPU never serves enough to tell by their rate.
+	leastCrowd, crowdBatch = 32, 16
 	// A crowd's last nodes come late, since they have backed off. So it is remembered for up to crowdLasts.
 	crowdLasts = 20 * time.Second
 	// maxClusters bounds a seed's memory of a crowd to about 10 MB.
@@ -33,8 +33,10 @@ type joiners struct {
 	servedAt time.Duration
 	// last has the latest to come from each cluster.
 	last map[uint64]Contact
-	// batch has those that came at batchAt, up to crowdBatch.
-	batch   []ident.ID
+	// first are the first to come, up to leastCrowd.
+	first []ident.ID
+	// batch is how many hellos were taken at batchAt.
+	batch   int
 	batchAt time.Duration
 }
 
@@ -61,7 +63,7 @@ func (c *joiners) add(joiner Contact, isReachable bool) (earlier []Contact) {
 		c.last = map[uint64]Contact{}
 	}
 	c.servedAt = min(max(c.servedAt, joiner.Seen)+joinGap, joiner.Seen+crowdLasts)
-	if c.fillsBatch(joiner) {
+	if c.showsBacklog(joiner) {
 		c.servedAt = joiner.Seen + crowdLasts
 	}
 	id := uint64(joiner.ID.Region)<<32 | joiner.ID.Node>>32
@@ -78,15 +80,15 @@ func (c *joiners) add(joiner Contact, isReachable bool) (earlier []Contact) {
 	return earlier
 }
 
-// fillsBatch reports whether a node is one of crowdBatch or more whose hellos are taken at once.
-func (c *joiners) fillsBatch(joiner Contact) bool {
+// showsBacklog counts a hello, and reports whether it has waited with those of a crowd.
+func (c *joiners) showsBacklog(joiner Contact) bool {
 	if joiner.Seen != c.batchAt {
-		c.batch, c.batchAt = c.batch[:0], joiner.Seen
+		c.batch, c.batchAt = 0, joiner.Seen
 	}
-	if len(c.batch) < crowdBatch && !slices.Contains(c.batch, joiner.ID) {
-		c.batch = append(c.batch, joiner.ID)
+	if c.batch++; len(c.first) < leastCrowd && !slices.Contains(c.first, joiner.ID) {
+		c.first = append(c.first, joiner.ID)
 	}
-	return len(c.batch) == crowdBatch
+	return c.batch >= crowdBatch && len(c.first) == leastCrowd
 }
 
 func (c *joiners) isCrowd(now time.Duration) bool { return c.servedAt > now+crowdSize*joinGap }
@@ -94,6 +96,6 @@ func (c *joiners) isCrowd(now time.Duration) bool { return c.servedAt > now+crow
 // tidy forgets a crowd that has gone.
 func (c *joiners) tidy(now time.Duration) {
 	if now > c.servedAt {
-		c.last, c.batch = nil, nil
+		c.last, c.first = nil, nil
 	}
 }
