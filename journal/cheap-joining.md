@@ -96,9 +96,11 @@ The figures are the nodes that most answers counted, as a mean of seeds 1 to 8.
 | 16 hellos that have waited together are a crowd | 1,280 | 1,256 | 1 |
 | The first knock that is missed in a crowd begins no test | 1,375 | 1,394 | 0 |
 | A node that was referred spares the seeds its searches for 20 s | 1,421 | 1,451 | 3 |
-| **The same with 32 hellos**, on seeds 1 to 6 | 1,215 | 1,347 | 0 |
+| The same with 32 hellos, so that a seed's stall makes no crowd of a small fleet | | 1,270 | 2 |
+| **16 hellos again, but only once 32 nodes have come** | 1,312 | 1,405 | 3 |
 
-On a later commit, two more fleets counted only 992 and 982 with 32. We kept 32, so that a seed's stall does not make a crowd of a few dozen agents. Asking one's own seed later, and greeting nobody for 40 s, gained nothing on three seeds each.
+The last two rows are of later commits. With 32 hellos, three fleets of eight lacked a third: a seed's batches have other datagrams too, so it lost sight of the crowd. Now the worst counted 1,124.
+Asking one's own seed later, and greeting nobody for 40 s, gained nothing on three seeds each.
 
 We had blamed the fuller swaps of 472b400e, since one fleet fell from 1,372 to 837 with them. But fleets that differ only in their seed counted from 581 to 1,475, and one byte more in a welcome moved another from 1,417 to 1,497. One fleet says little.
 
