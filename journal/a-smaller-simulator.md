@@ -29,6 +29,8 @@ No run changes. A hash of every datagram and its time was the same for all three
 
 The simulator also sets Go's memory limit to 96 GB, so the collector runs more often where it would have doubled the heap.
 
+200,000 nodes that start at once had 174 KB each live after their second close, and 89 GB resident at most with `GOGC=200`. At that rate 400,000 have 70 GB live, which is within the limit. That size has not been run.
+
 ## How totals are shared
 
 | Option | Outcome |

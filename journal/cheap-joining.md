@@ -113,6 +113,20 @@ With 100,000 nodes, the first answer counted 99,988 and the second all, within 3
 
 The seeds set the pace, at about 3,000 nodes a second each. Most hellos are still dropped, since no node can know of the crowd before it is answered.
 
+A later run of 200,000 nodes had ten minutes on 32 cores, and so ended in epoch 2 with no whole answer seen. That target is still not shown.
+
+| Nodes | Whole at | Datagrams for joining |
+| --- | --- | --- |
+| 3,000 | 21 s | 52 |
+| 24,000 | 23 s | 54 |
+| 10,000, whose seeds lose most hellos for 22 s, as a stand-in for 200,000 | 34 s | 117 by 20 s, and 193 by 30 s |
+| 200,000 | Not by 29 s, when epoch 1 counted 178,499 | 82 by 20 s |
+
+The benchmark now checks every answer at its end. A stand-in of 2,000 nodes passed, and the larger runs were not checked. At 200,000 the least that a `converged` answer counted was 158,752, so whether its nodes had heard of a tenth more is open.
+
+Sixty datagrams are missed once the seeds take longer than an epoch. A node that joins after the first total is no founder: it tells four keepers and three witnesses, and fetches its block's names. That took 38 of the 82.
+It could skip that if it knew that it had started before the fleet's first total, which no message says. In the stand-in, totals that lacked the stragglers then set off 40 greetings a node.
+
 400 real agents on four cores, at 10% loss, got 93,522 datagrams through by the end of their third epoch with ac96335f, and 34,751 now. Each is of one run.
 
 ## Wrong guesses
