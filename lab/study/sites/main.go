@@ -1,4 +1,4 @@
-// Command sites compares ways to group thousands of sites on their way to a root, for journal/thousands-of-sites.md.
+// Command sites compares ways to group thousands of sites on their way to a root, for journal/thousands-of-sites.md and journal/zones.md.
 //
 // It is a model of distance alone, on the simulator's map: nothing is lost, and no node is slow. For each grouping it prints
 // the time until the last site has the total, as a mean over roots, and the most sites that send to one other.
@@ -58,6 +58,29 @@ func (w world) byDistance(carriers int) func(int) any {
 	}
 }
 
+// zones returns the tree of zones by id, whose carriers have the root's name where they can.
+// Such a site carries its own zone, or if lends is set, any.
+func (w world) zones(bits int, lends bool) tree {
+	root, zoneOf := w.order[0], w.byHash(bits)
+	near := slices.DeleteFunc(slices.Clone(w.order), func(site int) bool { return w.byName(site) != w.byName(root) })
+	parents, carriers := make(tree, len(w.order)), map[any]int{}
+	for _, site := range slices.Concat(near, w.order) {
+		if _, found := carriers[zoneOf(site)]; !found {
+			carriers[zoneOf(site)] = site
+		}
+	}
+	for zone := 0; lends && zone < 1<<bits; zone++ {
+		carriers[uint32(zone)] = near[zone%len(near)]
+	}
+	for site := range parents {
+		parents[site] = carriers[zoneOf(site)]
+	}
+	for _, carrier := range carriers {
+		parents[carrier] = root
+	}
+	return parents
+}
+
 // cost returns the longest way up and down again, and the most children of any site.
 func (w world) cost(t tree) (wait time.Duration, most int) {
 	children := make([]int, len(t))
@@ -74,10 +97,14 @@ func (w world) cost(t tree) (wait time.Duration, most int) {
 
 func main() {
 	fmt.Println("| Sites | Grouping | Wait | Most children |\n| --- | --- | --- | --- |")
-	for _, sites := range []int{400, 10_000} {
+	for _, sites := range []int{400, 4000, 10_000} {
 		s, err := scenario.New(scenario.Options{Seed: 1, Nodes: sites, Sites: sites, Layout: scenario.Equal})
 		if err != nil {
 			log.Fatal(err)
+		}
+		bits := 6
+		if sites == 400 {
+			bits = 4
 		}
 		for _, design := range []struct {
 			name string
@@ -87,6 +114,9 @@ func main() {
 			{"By hash, 64 groups", func(w world) tree { return w.grouped(w.byHash(6)) }},
 			{"By hash, two levels", func(w world) tree { return w.grouped(w.byHash(8), w.byHash(4)) }},
 			{"By name, 40 groups", func(w world) tree { return w.grouped(w.byName) }},
+			{"Zones", func(w world) tree { return w.grouped(w.byHash(bits)) }},
+			{"Zones, each carried by its site nearest by name", func(w world) tree { return w.zones(bits, false) }},
+			{"Zones, carried by any sites nearest by name", func(w world) tree { return w.zones(bits, true) }},
 			{"By distance, 16 carriers", func(w world) tree { return w.grouped(w.byDistance(16)) }},
 			{"By distance, 64 carriers", func(w world) tree { return w.grouped(w.byDistance(64)) }},
 		} {
