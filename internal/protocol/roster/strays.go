@@ -63,13 +63,16 @@ func (s *sample) remove(rolls roll.Book) {
 }
 
 // atMost returns how many nodes the set has, or if some are left out, how many it may have.
-func (s *sample) atMost() int {
+func (s *sample) atMost() int { return s.estimate(sampleMargin) }
+
+// estimate returns the set's size, off by so many standard deviations.
+func (s *sample) estimate(deviations float64) int {
 	n := float64(len(s.hashes))
 	if s.limit == 0 {
 		return int(n)
 	}
 	share := float64(s.limit) / (1 << 32)
-	return int(min((n+sampleMargin*math.Sqrt(n*(1-share)))/share, math.MaxInt32))
+	return int(min((n+deviations*math.Sqrt(n*(1-share)))/share, math.MaxInt32))
 }
 
 func (s *sample) append(b []byte) []byte {
@@ -131,7 +134,7 @@ func (o *strays) note(count, present int) {
 }
 
 // countStrays is for the maker of a total with these rows. One that revises another's total may lack some of its rolls.
-// Any node in those may seem a stray, so it then finds no more than the total had.
+// Any node in those may seem a stray, so it then finds more than the total had only if the sample is sure to exceed them.
 func (r *Roster) countStrays(epoch int64, rows []total.Region) {
 	o, s := &r.round(epoch).strays, r.straysOf(epoch)
 	count, present := s.atMost(), 0
@@ -139,7 +142,9 @@ func (r *Roster) countStrays(epoch int64, rows []total.Region) {
 		present += row.Present()
 	}
 	if count > 0 {
-		count = max(count-max(present-o.rolledNodes(), 0), min(count, o.count+o.present-present), 0)
+		if unrolled := present - o.rolledNodes(); unrolled > 0 {
+			count = max(s.estimate(-sampleMargin)-unrolled, min(count, o.count+o.present-present), 0)
+		}
 	}
 	o.note(count, present)
 }
