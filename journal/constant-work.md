@@ -85,4 +85,4 @@ A long message counts once, though on a strained node it used to count by its le
 **A saturated host among healthy ones.** On the unequal day half of the fleets were whole only from epoch 7 or 8. After further changes to greetings, rumours and settlement, 15 of 16 were whole from epoch 6.
 In a slow one the host's nodes received about 45 datagrams an epoch. Up to 17 were settlement's, 6 to 10 greetings from healthy nodes, and 2 to 5 checks after pauses. No budget of the slow node's bounds what others send it.
 
-**One simulated start expected 801 of 800 nodes for three epochs.** That was the unequal day's seed 3, on a draft of this change. The likely cause is that a count which no copy of the roster covers adds the nodes that one copy takes for new. It was not seen again, and is not traced.
+**One simulated start expected 801 of 800 nodes for three epochs.** That was the unequal day's seed 3, on a draft of this change. The likely cause is that a count which no copy of the roster covers adds the nodes that one copy takes for new. It came back in a later draw, in which a copy that had missed a total counted newcomers from an earlier floor. A maker now takes only the newest from such a report.

@@ -41,7 +41,6 @@ None of these has a test yet.
 - After a clean stop and a start on an old disk, one epoch stayed owed and `forget` gave 409. [It has not been repeated](minutes-that-stay-owed.md#waits-that-nobody-could-end).
 - Dated writes had not left their node 8 to 13 s after the close.
 - A healthy node was left out of an answer after a late heal.
-- One draft of the send budgets expected 801 nodes of 800.
 
 **Some tests pass only in most runs or draws.**
 

@@ -315,6 +315,8 @@ func (r *Roster) count(epoch int64, f floor, present int, names reported) total.
 	}
 	if names.tally = names.net(); min(f.dated, f.named) >= closed && f.Added == 0 {
 		names.added = 0 // They were added to an earlier floor, and this one has them.
+	} else if f.named == r.closeOf(epoch-1) {
+		names.added = min(names.added, names.newest) // A copy that has missed the last total counts from an earlier floor.
 	}
 	c.Expected, c.Fingerprint, c.Lacking, c.Added = max(names.expected, present), 0, 0, 0
 	if names.known+present > 0 && names.covers(f) || present-names.added >= f.Expected && present > 0 {

@@ -249,11 +249,12 @@ func (r *Roster) tallyOf(h *held, epoch int64) tally {
 	if c.epoch != epoch || c.from != from || c.named != f.named || c.changes != h.changes {
 		c.epoch, c.from, c.named, c.changes, c.tally = epoch, from, f.named, h.changes, h.tally(epoch, from)
 		c.before, c.tally.added = h.against(c.tally.expected, f.named)
+		if f.Added+c.tally.added > 0 {
+			_, c.tally.newest = h.against(c.tally.expected, r.closeOf(epoch-1))
+		}
 		if h.isWhole() && c.before == places(f.Count) && c.before == c.tally.expected && f.raised == 0 && f.Fingerprint != 0 && c.tally.fingerprint != f.Fingerprint {
 			c.before, c.tally.added = max(c.before-1, 0), 1 // They are as many, but at least one is another.
-		}
-		if f.Added > 0 {
-			_, c.tally.newest = h.against(c.tally.expected, r.closeOf(epoch-1))
+			c.tally.newest = max(c.tally.newest, oneIf(f.Added == 0 || f.named == r.closeOf(epoch-1)))
 		}
 	}
 	if f.Falls != h.falls {
