@@ -52,11 +52,19 @@ It did not delete more than it added. Without tests, the rule took out 544 lines
 
   | Seed | What happens |
   | --- | --- |
-  | 916372234, 781621972 | A site of one node dies ten seconds after a minute's end. That minute is owed 1, and names nobody. |
   | 627444476, 781622093 | A node stops without its disk, and nodes that hold its rows lose theirs within seconds. The minute stays owed. |
   | 497052634 | A lasting node leaves while it hears nobody, and stays awaited. |
   | 497052696 | All nodes crash 50 s after one has left, and forget that. It counts as written off. |
   | 578677795 | At 60% loss the engine takes over three minutes of CPU, which ends the run. Not traced. |
 
 - Of 300 later schedules of `settling-ageing`, 294409766 leaves two node-epochs owed after a crash of all nodes. Not traced.
+- At 5c802d6f, 3,000 fresh schedules were begun, in the same mix, and nine were cut short by a time limit. Seven of the rest failed, all of `settling-ageing`. None broke the rule for final windows, and none is traced:
+
+  | Seed | What happens |
+  | --- | --- |
+  | 364091532 | Windows lack four writes that the checker takes to have survived. Their node stopped 15 s before a mass crash, after which it and others lost their disks. e2539a46 fails alike. Trace this first. |
+  | 364091572, 364091552, 497784401, 141672651 | `written_off` is one too high. |
+  | 337448285, 792720436 | A few epochs stay owed by a crashed node, which they name. |
+
+  The hour of 100 ephemeral nodes still had every minute final, the slowest 20 min 13 s after its end.
 - Each write-off has the tree add up about 40 minutes again. That was not measured in a large fleet, where some node always vanishes.
