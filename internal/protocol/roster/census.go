@@ -177,6 +177,9 @@ func (a report) or(b report, isOwn bool) report {
 		names = 0 // One that has missed a stop would seem to have had more.
 	}
 	order := cmp.Or(cmp.Compare(oneIf(a.isHome), oneIf(b.isHome)), cmp.Compare(a.version, b.version), names, oneIf(isOwn), cmp.Compare(a.expected, b.expected))
+	if order == 0 && !a.isHome {
+		order = cmp.Compare(a.stopped, b.stopped) // The census then shows the other copy what it has missed.
+	}
 	if order < 0 {
 		a, b = b, a
 	}

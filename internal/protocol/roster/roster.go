@@ -343,6 +343,9 @@ func (r *Roster) settle(v *view) {
 		if sum := r.of(h.region()).Fingerprint; h.version == 0 && sum != 0 {
 			agrees = agrees && sum == r.tallyOf(h, epoch).fingerprint
 		}
+		if h != r.home && !r.isSmall && row.Present() == 0 && r.tallyOf(h, epoch).stopped < count.Stopped && !h.hasWordSince(h.present) {
+			agrees = false // It has missed a stop, and its count would outvote the copies that have not.
+		}
 		if !h.isWhole() {
 			agrees = h.rolled >= epoch && h.met >= epoch && !h.behind
 		}

@@ -203,3 +203,8 @@ func (b *block) backSince(epoch int64) (n int) {
 func (b *block) startedAfter(closed time.Duration) bool {
 	return slices.ContainsFunc(b.entries, func(e entry) bool { return e.label != nil && e.label.Started > closed })
 }
+
+// hasWordSince reports whether any entry is later than the roll of the epoch that has some close, as that of a restart would be.
+func (b *block) hasWordSince(closed time.Duration) bool {
+	return slices.ContainsFunc(b.entries, func(e entry) bool { return e.stamp > closed-b.epochs.Length+time.Millisecond })
+}
