@@ -236,14 +236,3 @@ func TestQueuesAloneEarnASecondCopyOnlyForALinkThatCarriesSeveralNodes(t *testin
 		}
 	}
 }
-
-func TestAnAcknowledgementSaysWhetherItsSenderHasSteppedAside(t *testing.T) {
-	n, c := newNetwork(t, ipv4), &Channel{}
-	for _, aside := range []bool{true, false} {
-		n.b.Aside = aside
-		n.tell(c, nil)
-		if n.run(time.Second); c.Aside != aside {
-			t.Errorf("the peer said %t, and the channel has %t", aside, c.Aside)
-		}
-	}
-}

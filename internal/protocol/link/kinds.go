@@ -54,8 +54,7 @@ const (
 	KindProbe       Kind = 35
 	KindHints       Kind = 36
 	KindSearch      Kind = 37
-	KindAside       Kind = 38
-	LastEngineKind       = KindAside
+	LastEngineKind       = KindSearch
 
 	// FirstLabKind and above are free for experimental engines.
 	FirstLabKind Kind = 96
@@ -68,7 +67,7 @@ var kindNames = [128]string{
 	KindCheck: "check", KindHandOver: "handover", KindClone: "clone", KindAsk: "ask", KindReply: "reply",
 	KindRows: "rows", KindRead: "read", KindKept: "kept",
 	KindWant: "want", KindLayer: "layer", KindComing: "coming",
-	KindState: "state", KindOffer: "offer", KindTotal: "total", KindProbe: "probe", KindHints: "hints", KindSearch: "search", KindAside: "aside",
+	KindState: "state", KindOffer: "offer", KindTotal: "total", KindProbe: "probe", KindHints: "hints", KindSearch: "search",
 }
 
 func (k Kind) String() string {
