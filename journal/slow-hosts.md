@@ -9,7 +9,7 @@ Crashes are 2% at each close. [The patch](slow-hosts-options.patch) applies to e
 
 ## All changes together
 
-Twelve seeds, before and after, both with the quicker failover of the same release.
+Twelve seeds, before and after, both with the quicker failover of the same release. "After" includes [stepping aside](#stepping-aside), which was then taken out.
 
 | Fleet | Before | After |
 | --- | --- | --- |
@@ -45,6 +45,11 @@ These are dense fleets at 250 µs, on nine seeds of e2539a46.
 - **The root's wait helps only if nobody has crashed.** At 400 µs it took calm epochs from 1.68 s to 1.45, and those with crashes from 1.91 to 2.23. So it waits only after a whole epoch.
 
 ## Stepping aside
+
+**This is not in the product.** It is [a patch](slow-hosts-stepping-aside.patch) against 21b009cf, and the figures on this page that say "after" include it.
+On real agents it broke a region apart. Of 20 nodes, one region had 7 healthy ones and 7 that ran for 50 ms in every 500. When the healthy ones were killed, the others ended `not converged` and then `partial`, 1 of 20, in 10 kills of 13.
+That came back four epochs later with no new fault. Without the patch 7 kills of 8 were whole. With 3 of 60 killed every epoch was whole, but took up to 11.9 s against 2.2.
+By reading, `returnIfNeeded` brings a head back only before a close and once it has ruled out every dead node, and `outlier.left` then puts it aside again. Mend those two before it goes back in.
 
 The fleet has 800 nodes at 400 µs and 100 a core, and one core in eight is three times as slow. An oracle that knows that core showed what each design could gain, on eight seeds.
 
