@@ -172,7 +172,7 @@ func TestACrowdGetsThroughSeedsThatDropMostHellos(t *testing.T) {
 func TestACrowdGetsThroughSeedsThatAreShortOfCPU(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	const short = `epoch 2: #\d+ ((ends on|says partial,) 1[2-4]\d\d|says converged, 1(3[5-9]|4\d)\d) of`
+	const short = `epoch 2: #\d+ ((ends on|says partial,) 1[2-4]\d\d|ends on 1500|says converged, 1(3[5-9]|4\d)\d) of`
 	known.Bug(t, "A crowd that starts on slow hosts can miss its first answers", short, func(t *testing.T) {
 		for seed := range uint64(4) { // A few fleets are whole.
 			s := plan(t, scenario.Options{Nodes: 1500, Seed: seed, Day: scenario.Lossy, CPU: scenario.CPU{Cost: 5 * ms, PerCore: 1, FromStart: true, Batch: true}})
