@@ -58,11 +58,11 @@ It did not delete more than it added. Without tests, the rule took out 544 lines
   | 578677795 | At 60% loss the engine takes over three minutes of CPU, which ends the run. Not traced. |
 
 - Of 300 later schedules of `settling-ageing`, 294409766 leaves two node-epochs owed after a crash of all nodes. Not traced.
-- At 5c802d6f, 3,000 fresh schedules were begun, in the same mix, and nine were cut short by a time limit. Seven of the rest failed, all of `settling-ageing`. None broke the rule for final windows, and none is traced:
+- At 5c802d6f, 3,000 fresh schedules were begun, in the same mix, and nine were cut short by a time limit. Seven of the rest failed, all of `settling-ageing`. None broke the rule for final windows, and only the first is traced:
 
   | Seed | What happens |
   | --- | --- |
-  | 364091532 | Windows lack four writes that the checker takes to have survived. Their node stopped 15 s before a mass crash, after which it and others lost their disks. e2539a46 fails alike. Trace this first. |
+  | 364091532 | Windows by region lack four writes, of which no row survived. Their node stopped 15 s before a mass crash, and [had left only two copies](bugs/a-stop-that-left-one-copy.md#two-copies-until-the-minute-ends). Both lost their disks. The minute was owed, and not final. |
   | 364091572, 364091552, 497784401, 141672651 | `written_off` is one too high. |
   | 337448285, 792720436 | A few epochs stay owed by a crashed node, which they name. |
 

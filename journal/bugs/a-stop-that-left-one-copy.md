@@ -41,3 +41,23 @@ With `-luck` 1 to 3 it passed three times with the fix, and twice without. On 4b
 - The minute then waits for the stopped node, even after `peerstat forget`. `TestAMinuteTurnsFinalThoughAStopsTakersVanish` shows it, and is expected to fail.
 
 **Test.** `TestTheRowsOfAScaleInOutlastOneMoreLoss`.
+
+## Two copies until the minute ends
+
+**How it showed.** In the `settling-ageing` schedule 364091532, windows by region lack four confirmed writes. A log of every stored row shows why.
+
+| Time | The row of node 13's open minute |
+| --- | --- |
+| 50.2 s | Nodes 13, 14 and 10 have it. |
+| 52.2 s | Node 13 has stopped, and gives up its disk. Node 12 takes its place as a keeper, and gets only the minute before. |
+| 67 to 70 s | Nodes 14 and 10 crash, and lose their disks. No copy is left. |
+| 100 s | The minute ends. Node 12 would have got the row now. |
+
+The fleet's total has the writes from a live answer. The minute says `partial`, `owed: 8` and not `final`, and stays so.
+
+**Cause.** An open minute's three copies are its maker's and two keepers'. The third keeper gets only whole minutes, and nothing replaces the maker's copy when that stops.
+The checker is right: a schedule loses two disks besides those of clean stops, and a row should outlast that.
+
+**Not mended.** The first keeper should give a stopped process's row to every keeper at once. It must then learn of the stop even if another node was the taker. That changes the traffic of every stop, and was not built.
+
+**Test.** `TestAStoppedNodesLastRowOutlastsTwoDisks`, expected to fail.

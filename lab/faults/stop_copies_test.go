@@ -58,6 +58,35 @@ func TestTheRowsOfAScaleInOutlastOneMoreLoss(t *testing.T) {
 	})
 }
 
+// The third keeper of an open minute is its maker, and the node that takes its place gets the row only at the minute's end.
+func TestAStoppedNodesLastRowOutlastsTwoDisks(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "A stopped node's rows can have too few copies for a while", `no copy is left`, func(t *testing.T) {
+		const going = 7
+		w := startEphemeral(t, inRegions(t, ordinary, 6, 6), time.Minute)
+		w.settle()
+		w.writeAs(going, node.Write{})
+		w.Stop(going)
+		w.until(w.Now() + 15*time.Second)
+		if holders := w.holdersOf(w.lastRowOf(going)); len(holders) < 2 {
+			known.Errorf(t, "only the machines %v have the row", holders)
+		} else if len(holders) == 2 {
+			t.Errorf("no copy is left if the machines %v lose their disks", holders)
+		}
+	})
+}
+
+// lastRowOf returns a machine's own newest minute, as its disk has it.
+func (w *writers) lastRowOf(m int) (key settle.Key, weight uint64) {
+	id := ident.Of(w.s.RegionName(m), w.s.Nodes[m].Name)
+	for k, held := range w.Rows(m) {
+		if k.Level == settle.Process && k.ID == id && k.Span == settle.Minute && k.Start > key.Start {
+			key, weight = k, held
+		}
+	}
+	return key, weight
+}
+
 // The writes are lost with their last copy. The minute should then write the node off, as it would one that had vanished.
 func TestAMinuteTurnsFinalThoughAStopsTakersVanish(t *testing.T) {
 	testtool.Long(t)
