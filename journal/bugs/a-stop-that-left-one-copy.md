@@ -42,6 +42,20 @@ With `-luck` 1 to 3 it passed three times with the fix, and twice without. On 4b
 
 **Test.** `TestTheRowsOfAScaleInOutlastOneMoreLoss`.
 
+## A taker that stops too
+
+**How it showed.** With the fix above, real agents lost a stopped node's last row in 1 round of 7, when one more node was cut off 25 s later. That was a second before the minute's end.
+The first test stops its nodes at one instant. With up to 0.4 s between the stops, 23 of 100 simulated fleets on strained hosts had a row with one copy over 20 s later, and none of 100 on calm hosts.
+
+**Cause.** A taker passes the row on, and then one of the two stops too. It leaves the shelf with the node that has the row already, so nothing is sent, and that node does not see the row as left with it. A strained node holds such a row back until the minute ends.
+Six of the 23 were traced, and all went so. The real agents' run fits that, but its logs cannot prove it.
+
+**The fix.** When a stopping peer leaves a shelf with a node that sends one copy, that node treats the open minute's rows which all its ties may lack as left with it. Calm hosts do as before.
+
+**What is left.** 2 of those 100 fleets still have rows with one copy, all of earlier minutes. Their one holder still takes the stopped node for the first keeper, until its next check.
+
+**Test.** `TestAStoppedNodesLastRowIsCopiedAgainWhenItsTakerStops`. Without the fix 7 of its 16 fleets fail.
+
 ## Two copies until the minute ends
 
 **How it showed.** In the `settling-ageing` schedule 364091532, windows by region lack four confirmed writes. A log of every stored row shows why.
