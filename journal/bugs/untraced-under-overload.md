@@ -38,6 +38,12 @@ None of these has a test yet.
 
 **Seen once, with the present rule for windows:**
 
+- Three seconds after a heal, a `final` window of an ephemeral fleet had a stale total, which disagreed with another counter. That may be a wrong figure.
+- A node got SIGTERM after two cuts, and started in place on a copy of its folder that was five minutes old. Every later minute waited for it, for the seven that were watched. `forget` was not tried.
+- After a stop on a full disk inside a cut, which exited with 6, one minute still waited for that node ten minutes after its restart.
+- A cut-off site that had paged, and restarted on a full disk, did not resolve the page. That was in both of two runs.
+- Under a CDN's load, ten minutes by region lacked one to four epochs, and said so, in each of three runs.
+- With restarts and replaced senders, four in five safe reads of OTLP metrics were refused. Nobody checked whether each had to be.
 - After a clean stop and a start on an old disk, one epoch stayed owed and `forget` gave 409. [It has not been repeated](minutes-that-stay-owed.md#waits-that-nobody-could-end).
 - Dated writes had not left their node 8 to 13 s after the close.
 - A healthy node was left out of an answer after a late heal.
@@ -45,4 +51,4 @@ None of these has a test yet.
 **Some tests pass only in most runs or draws.**
 
 - These failed at a load of over 60 on 32 cores: the audits, whose stops then take over 3 s; and `TestInstrumentedServices`, [if its agent stalls across a close](otlp-figures-that-were-too-high.md#970-of-1000).
-- `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` fails in many draws, on a slow read or stop. `TestTheRealDayIsCheap` is within 1% of its ceiling for settlement. Any change to the protocol draws both afresh.
+- `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` fails in many draws, on a slow read or stop. `TestTheRealDayIsCheap` is within 3% of its ceiling for settlement. The slow crowd's expected failure demands a count of 1,200, which some draws miss. Any change to the protocol draws all three afresh.
