@@ -50,9 +50,10 @@ The first test stops its nodes at one instant. With up to 0.4 s between the stop
 **Cause.** A taker passes the row on, and then one of the two stops too. It leaves the shelf with the node that has the row already, so nothing is sent, and that node does not see the row as left with it. A strained node holds such a row back until the minute ends.
 Six of the 23 were traced, and all went so. The real agents' run fits that, but its logs cannot prove it.
 
-**The fix.** When a stopping peer leaves a shelf with a node that sends one copy, that node treats the open minute's rows which all its ties may lack as left with it. Calm hosts do as before.
+**The fix is not in the product.** It is [a patch](a-stop-that-left-one-copy.patch), with its test. With it `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` fails, on a stop that takes over 8 s. We do not know whether the patch slows stops, or only draws that test afresh.
+When a stopping peer leaves a shelf with a node that sends one copy, that node treats the open minute's rows which all its ties may lack as left with it. Calm hosts do as before.
 
-**What is left.** 2 of those 100 fleets still have rows with one copy, all of earlier minutes. Their one holder still takes the stopped node for the first keeper, until its next check.
+**What it leaves.** 2 of those 100 fleets still have rows with one copy, all of earlier minutes. Their one holder still takes the stopped node for the first keeper, until its next check.
 
 **Test.** `TestAStoppedNodesLastRowIsCopiedAgainWhenItsTakerStops`. Without the fix 7 of its 16 fleets fail.
 

@@ -58,33 +58,6 @@ func TestTheRowsOfAScaleInOutlastOneMoreLoss(t *testing.T) {
 	})
 }
 
-// Strained nodes stop one just after another, so one may take a last row, pass it on and then go too.
-// The node that is left with the only copy must not wait for the minute's end.
-func TestAStoppedNodesLastRowIsCopiedAgainWhenItsTakerStops(t *testing.T) {
-	inFleets(t, 16, func(t *testing.T, o scenario.Options) {
-		o.Loss = new(0.1)
-		dice := rand.New(rand.NewPCG(o.Seed, 4))
-		going := dice.Perm(6)[:3]
-		w := startEphemeral(t, inRegions(t, o, 6, 6), time.Minute)
-		w.settle()
-		for range 5 {
-			w.strain(w.At(w.Now()))
-		}
-		for _, m := range going {
-			w.until(w.Now() + time.Duration(dice.Int64N(int64(400*ms))))
-			w.writeAs(m, node.Write{})
-			w.Stop(m)
-		}
-		w.strain(w.At(w.Now()))
-		w.until(w.Now() + 8*time.Second)
-		for _, m := range going {
-			if holders := w.holdersOf(w.lastRowOf(m)); w.Running(m) || len(holders) < 2 {
-				t.Errorf("only the machines %v have the last row of %d", holders, m)
-			}
-		}
-	})
-}
-
 // The third keeper of an open minute is its maker, and the node that takes its place gets the row only at the minute's end.
 func TestAStoppedNodesLastRowOutlastsTwoDisks(t *testing.T) {
 	t.Parallel()

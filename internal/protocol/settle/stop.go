@@ -192,20 +192,6 @@ func (s *Service) isOnlyCopy(e *entry) bool {
 // isLeftHere reports whether a stopping node has left a process's row with this one, and no other is known to have it.
 func (e *entry) isLeftHere() bool { return e.Level == Process && e.entrusted && !e.taken }
 
-// noteLastCopies is for a shelf that a stopping peer leaves with this node. That peer may have had the only other copy of
-// a row which was here already, and a node that sends one copy would hold the row back until its minute ends.
-func (s *Service) noteLastCopies(sh *shelf) {
-	if !s.sendsOneCopy() {
-		return
-	}
-	cutoff := s.cutoff(sh.name)
-	for i := range sh.rows {
-		if e := &sh.rows[i]; e.End() > cutoff && !s.isOwn(e) && sh.lacksSecondCopy(e) {
-			e.entrusted, e.taken = true, false
-		}
-	}
-}
-
 // Stays tells a stopping node of a peer that has joined, and is not stopping.
 func (s *Service) Stays(p link.Peer) {
 	if was := s.company.joining; was != (link.Peer{}) && was != p {

@@ -256,7 +256,6 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if q.flags&stops != 0 && len(sh.rows) > 0 && !s.stopping && s.Joined() {        // This node may have the last copy.
 		s.passOver(from.Peer)
 		s.elect(sh)
-		s.noteLastCopies(sh)
 	} else if passesOn && !s.Link.Strained() {
 		s.offer(sh)
 	}
