@@ -51,6 +51,12 @@ Traces of short stripes show three more causes: the maker stops with nodes still
 In six simulated deploys on busy hosts, that took the three longest stops from 8, 8.1 and 17.7 s to 5.5, 6.3 and 15.6 s, with no limit on the turns. `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` had failed for it.
 Having stopping nodes [keep their places](a-scale-in-that-keeps-its-tree.md) in a deploy too made no clear difference: 12 to 15 of 32 fleets lost readings by its variants, against 17.
 
+**A reader that ended on a total which nobody kept.** `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` later lacked one epoch on one reader. We suspected a timeout or a lost hand-over, and a trace showed neither.
+In the scale-in, the peer that had brought the reader a stripe's first total, of 107 nodes, stopped. The reader got none of the four later totals. The last counted 146 nodes in one new layer, and the other 74 nodes ended on it.
+Holders serve an earlier total only if it is the first layers of theirs. So the reader searched twice, for 8 s and more, for a record that nobody had, while three holders and the live rows had the better one.
+Now a window that finds neither holders nor live rows for its node's total takes the fullest that the live rows have of that stripe and epoch. It states whom that counts, and is not final. `TestAWindowHasAnEpochWhoseRecountItsReaderMissed` scripts the case.
+The first search still takes its time, a read of that one epoch still fails, and why no other peer brought the later totals was not traced.
+
 **Cost.** On a host that is only a little late, the backstop, relays and proxies stay off for up to two epochs after its last strain, while some timer is late in every 4 s.
 
 **Tests.** `TestSlightLatenessOnAStrainedHostIsStarvation` in `link`, and `TestOnlyALeafMayGoBeforeTheTotal` in `rollcall`. The two savings of CPU change no behaviour, and only a profile shows them.

@@ -37,7 +37,7 @@ func (p *Reader) readLive(window WindowAsk, in part, done func(Figures, error)) 
 		if f.Owed = in.owed; !window.Live {
 			f.Owed += stripesLack(had, p.spanOf(p.wholeMinutes(in.Span)))
 		}
-		f.Open = window.rising || in.open || lacks || f.lostEpochs || f.Owed > 0
+		f.Open = window.rising || in.open || lacks || f.lostEpochs || found.substituted || f.Owed > 0
 		if window.ByRegion {
 			f.ByRegion = found.ByRegion(window.Metrics)
 		}

@@ -90,11 +90,13 @@ type Reader struct {
 		epoch int64
 		until time.Duration
 	}
+	// substitutes are by the live key of the total that they stand in for.
+	substitutes map[settle.Key]substitute
 }
 
 // New returns a reader.
 func New(h Host) *Reader {
-	return &Reader{Host: h, windows: map[uint64]*sharedWindow{}, adding: recall.Queue{AtOnce: 1}}
+	return &Reader{Host: h, windows: map[uint64]*sharedWindow{}, substitutes: map[settle.Key]substitute{}, adding: recall.Queue{AtOnce: 1}}
 }
 
 // Ask says what to read.
@@ -124,6 +126,8 @@ type Result struct {
 	Regions map[uint32][]*summary.Summary
 	// only is the ask's labels, if the series were so many that the others have been left out.
 	only []string
+	// substituted is set if some stripe is not the total that the node ended on. A later read may find that one.
+	substituted bool
 }
 
 // size estimates the bytes that the result would encode to.

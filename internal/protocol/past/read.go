@@ -57,6 +57,8 @@ type segment struct {
 	// figures and regions are the pieces of its records, by lane.
 	figures, regions map[engine.Lane][][]byte
 	viaStripes       bool
+	// substituted is set if a stripe is not the total that the node ended on.
+	substituted bool
 	// wants counts what has not come yet. After an error nothing of the segment is used.
 	wants int
 	err   error
@@ -70,7 +72,12 @@ type want struct {
 	recall.Query
 }
 
-func (w want) weight() int {
+// setCover has the want, and its segment, name another total of its stripe.
+func (w *want) setCover(c recall.Cover) {
+	w.Version, w.entry.Covers[int(w.Lane)-len(w.entry.Covers)] = c.Fingerprint, c
+}
+
+func (w *want) weight() int {
 	if w.Lane != engine.Headline && (w.Names == nil || w.Form == recall.Regions) {
 		return wholeWeight
 	}
@@ -202,8 +209,8 @@ func (r *read) fetch(w want) {
 	switch layers := p.Series.Layers(epoch, w.Lane, w.Names, series.Peek); {
 	case inFlight && (w.Version != 0 || p.Now.Wall < p.Epochs.Close(epoch)+2*series.DoubtShort):
 		p.await(w.Query, func(cover recall.Cover, layers [][]byte, err error) {
-			if e := w.entry; r.fetching() && err == nil {
-				w.Version, e.Covers[int(w.Lane)-len(e.Covers)] = cover.Fingerprint, cover
+			if r.fetching() && err == nil {
+				w.setCover(cover)
 			}
 			if err != nil || !r.fetching() {
 				done(nil, err)
@@ -217,6 +224,8 @@ func (r *read) fetch(w want) {
 		p.Recall.Coarsen(w.Query, layers, done)
 	case recent && !r.Window:
 		p.fetchRecent(w.Query, done)
+	case r.Window:
+		r.fetchOrSubstitute(&w, done)
 	default:
 		p.fetchFinal(w.Query, done)
 	}

@@ -89,12 +89,20 @@ func (p *Reader) readPage(shelf settle.Shelf, epoch int64, done func([]settle.Ro
 	})
 }
 
+// liveKey returns the key of slice 0 of a total's live rows.
+func (p *Reader) liveKey(q recall.Query) settle.Key {
+	return settle.LiveKey(p.Epochs, q.Total.Epoch, uint8(q.Lane), q.Version)
+}
+
 func (p *Reader) fetchSlice(q recall.Query, slice int, done func(*summary.Summary, *body.Body, error)) {
-	key := settle.LiveKey(p.Epochs, q.Total.Epoch, uint8(q.Lane), q.Version)
+	key := p.liveKey(q)
 	key.Slice = uint8(slice)
 	p.readPage(key.Shelf(), q.Total.Epoch, func(rows []settle.Row, err error) {
 		at := slices.IndexFunc(rows, func(row settle.Row) bool { return row.Key == key })
 		if at < 0 {
+			if slice == 0 {
+				p.noteSubstitute(key, rows)
+			}
 			done(nil, nil, cmp.Or(err, recall.ErrNotHeld))
 			return
 		}
