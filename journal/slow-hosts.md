@@ -106,7 +106,8 @@ Two fleets ran side by side, while other work kept the machine's remaining cores
 The first two rows are of drafts. In the last, the machine's host was itself short of CPU, and neither fleet had recovered from its start after two minutes.
 
 **The aim of three crowded days that hold every epoch is missed.** With all of this release, 2,000 agents on four cores held 0, 6 and 4 epochs of 16, and no answer was wrong.
-Tests filled the rest of the machine, and in the first run those cores too. The driver's writes failed 818 to 2,732 times, and an epoch with one failed write cannot hold. An agent's calm epoch took from 10 to 15 ms. These runs were not traced, and there was none on a quiet machine.
+Tests filled the rest of the machine, and in the first run those cores too. The driver's writes failed 818 to 2,732 times, and an epoch with one failed write cannot hold. An agent's calm epoch took from 10 to 15 ms. These runs were not traced.
+At a7638ae7, without stepping aside and on cores of their own, they held 13, 15 and 9. Two other fleets ran on other cores. In the first run the three short epochs were those after the start.
 
 ## What is left
 

@@ -38,6 +38,7 @@ None of these has a test yet.
 
 **Seen once, with the present rule for windows:**
 
+- At a7638ae7, six agents with no fault took dated writes all the time. Eleven reads found a minute not `final` over two minutes after its end and 70 s after its last dated write, with nothing owed. Those minutes turned final later.
 - Three seconds after a heal, a `final` window of an ephemeral fleet had a stale total, which disagreed with another counter. That may be a wrong figure.
 - A node got SIGTERM after two cuts, and started in place on a copy of its folder that was five minutes old. Every later minute waited for it, for the seven that were watched. `forget` was not tried.
 - After a stop on a full disk inside a cut, which exited with 6, one minute still waited for that node ten minutes after its restart.
