@@ -90,6 +90,13 @@ func (q Query) step(p Period) (start int64, ok bool) {
 	return start, p.End()-start <= q.Step
 }
 
+// hasInOneStep reports whether the time between two seconds lies wholly in one step.
+func (q Query) hasInOneStep(from, to int64) bool {
+	first, hasFirst := q.step(Period{Start: from, Span: Epoch})
+	last, hasLast := q.step(Period{Start: to - 1, Span: Epoch})
+	return hasFirst && hasLast && first == last
+}
+
 // weigh returns the weight of the rows that a query could use.
 func (sh *shelf) weigh(q Query) (weight uint64) {
 	for i := range sh.rows {
@@ -232,6 +239,8 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 		}
 		return k.Period
 	}
+	// A part of a sixth may weigh just as much as a stale subtotal of all of it.
+	maps.DeleteFunc(subtotals, func(k Key, _ subtotal) bool { return !q.hasInOneStep(k.Start, k.sixthEnd()) })
 	keys, parts, bytes := []Key{}, map[Key][]Row{}, 0
 	for _, k := range q.cover(index) {
 		if q.Of != (ident.ID{}) && k.ID != q.Of {

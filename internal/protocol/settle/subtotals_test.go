@@ -138,6 +138,31 @@ func TestAReadUsesASubtotalOnlyWhileItHasEveryRow(t *testing.T) {
 	reader.expect(nil)
 }
 
+// Each side makes a subtotal of two nodes and two minutes. After the heal, one minute of four nodes weighs just as much.
+func TestAStaleSubtotalDoesNotStandForAPartOfItsSixth(t *testing.T) {
+	f := newFleet(t, 5, 4)
+	f.beHeavy()
+	f.nodes[2].side, f.nodes[3].side = 1, 1
+	f.epochs(2 * 6)
+	f.run(15 * time.Minute)
+	f.skip(2 * pacedFor)
+	f.endFaults()
+	f.run(healsWithin)
+	for _, n := range f.nodes {
+		if n.holds(Key.IsSubtotal) == nil {
+			continue
+		}
+		for _, minute := range slices.Compact(slices.Clone(f.written)) {
+			got := n.window(minute, minute+60)
+			if len(got) != 6*len(f.nodes) || slices.ContainsFunc(got, func(w uint32) bool { return f.written[w] != minute }) {
+				t.Errorf("the minute at %d has the writes %v", minute, got)
+			}
+		}
+		return
+	}
+	t.Fatal("no node has kept a subtotal")
+}
+
 // The light processes' hours go up the tree at once. They have each slice in few minutes, so they outweigh the region's minutes of it.
 func TestARegionsHourThatLacksAProcessDoesNotHideItsMinutes(t *testing.T) {
 	f := newFleet(t, 4, 1)
