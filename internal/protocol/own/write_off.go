@@ -15,13 +15,13 @@ import (
 
 // recordFates puts the end of each wait for a neighbour into rows, once in each process.
 func (b *Book) recordFates() {
-	fates := b.host.Names.Fates()
+	fates, recorded := b.host.Names.Fates(), b.fates
+	b.fates = slices.Clone(fates)
 	for _, f := range fates {
-		if !slices.ContainsFunc(b.fates, func(o roster.Fate) bool { return o.ID == f.ID && o.Kind == f.Kind && o.Last == f.Last }) {
+		if !slices.ContainsFunc(recorded, func(o roster.Fate) bool { return o.ID == f.ID && o.Kind == f.Kind && o.Last == f.Last }) {
 			b.recordFate(f)
 		}
 	}
-	b.fates = fates
 }
 
 func (b *Book) recordFate(f roster.Fate) {
@@ -33,12 +33,26 @@ func (b *Book) recordFate(f roster.Fate) {
 		}
 		return ids.Union(f.ID.Range())
 	}
+	showsStop := func(t body.Tenure) bool { return t.Ended && t.Disk != 0 && t.Last >= f.Counted }
 	switch f.Kind {
 	case roster.Lapsed: // The claim outlasts the roster's entry, and only the node or a write-off pays it.
 		b.amend(f.ID, f.Counted, f.Counted+1, func(first, last int64) *body.Body {
 			return body.Claiming(b.namesakes.own.Disk, body.Claim{Kind: body.Held, First: first, Last: last}).Named(b.host.Region, f.Name)
 		})
-		b.seekStop(f)
+		b.readRowsOf(f, func(rows []*body.Body, _ error) { // The roster may have missed its stop, or lost it in a crash.
+			if last := slices.MaxFunc(append(tenuresOf(rows), body.Tenure{}), body.Tenure.Compare); showsStop(last) && Abandoned(rows) == 0 {
+				f.Kind, f.Counted = roster.StayedAway, last.Last
+				b.recordFate(f)
+			}
+		})
+	case roster.Ended:
+		b.readRowsOf(f, func(rows []*body.Body, err error) {
+			if err != nil { // The next close asks again.
+				b.fates = slices.DeleteFunc(b.fates, func(o roster.Fate) bool { return o == f })
+			} else if !slices.ContainsFunc(tenuresOf(rows), showsStop) && Abandoned(rows) == 0 {
+				b.writeOff(f.ID, b.undeliveredFrom(f.Born, f.Counted), f.Born, f.Counted, around)
+			}
+		})
 	case roster.Vanished:
 		b.writeOff(f.ID, b.undeliveredFrom(f.Born, f.Counted), f.Born, f.Last, around)
 	case roster.StayedAway:
@@ -48,21 +62,19 @@ func (b *Book) recordFate(f roster.Fate) {
 	}
 }
 
-// seekStop takes a lapsed node for one that has stayed away, if its rows end in a stop. The roster may have missed that, or lost it in a crash.
-func (b *Book) seekStop(f roster.Fate) {
+// readRowsOf gives done a neighbour's last rows, unless this process has begun to stop by then.
+func (b *Book) readRowsOf(f roster.Fate, done func([]*body.Body, error)) {
 	q := b.rowsSince(b.host.Epochs.Open(f.Counted) - lagsBy)
 	q.Shelf = settle.Source{ID: f.ID}.Shelf()
-	b.host.Read(q, func(rows []settle.Row, _ error) { // Without its rows it stays awaited.
+	b.host.Read(q, func(rows []settle.Row, err error) {
 		var bodies []*body.Body
 		for _, r := range rows {
 			if figures, err := body.Decode(r.Body); err == nil && r.ID.Range().Has(f.ID) {
 				bodies = append(bodies, figures)
 			}
 		}
-		last := slices.MaxFunc(append(tenuresOf(bodies), body.Tenure{}), body.Tenure.Compare)
-		if last.Ended && last.Disk != 0 && last.Last >= f.Counted && Abandoned(bodies) == 0 && !b.host.Stopping() {
-			f.Kind, f.Counted = roster.StayedAway, last.Last
-			b.recordFate(f)
+		if !b.host.Stopping() {
+			done(bodies, err)
 		}
 	})
 }

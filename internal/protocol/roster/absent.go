@@ -188,6 +188,8 @@ const (
 	Succeeded
 	// Unfinished is a process that ended before it could cover the vacant ids around it, in the epochs after Counted.
 	Unfinished
+	// Ended is a node that has stopped or left, and has not come back since. It is written off if its last rows have gone with their takers.
+	Ended
 )
 
 // recordedWithin is in how many epochs another neighbour takes over from one that fails to record a fate.
@@ -204,6 +206,17 @@ func (r *Roster) Fates() (fates []Fate) {
 		f := Fate{ID: ident.ID{Region: r.self.Region, Node: uint64(e.key)}, Name: cmp.Or(e.label, new(Label)).Name, Born: h.firstEpoch(e), Counted: h.epochOf(e.stamp)}
 		if e.uncovered > 0 {
 			fates = append(fates, h.unfinished(e, f.ID, f.Counted))
+		}
+		// If each newcomer recorded a fate again, a fleet that churns would multiply its rows.
+		add := func(f Fate) {
+			if f.Last+recordedWithin >= h.firstEpoch(&own) || !h.hasWitness(f, own.key) {
+				fates = append(fates, f)
+			}
+		}
+		if f.Last = f.Counted + r.endedAfter(); f.Last <= r.closed && (e.state == left || e.hasStopped() && !e.isAwaitedStop()) {
+			f.Kind = Ended
+			add(f)
+			f.Kind = Lapsed
 		}
 		switch f.Last = h.epochOf(e.stop.released); {
 		case e.state == gone:
@@ -222,12 +235,14 @@ func (r *Roster) Fates() (fates []Fate) {
 		default:
 			f.Kind = StayedAway
 		}
-		// If each newcomer recorded it again, a fleet that churns would multiply its rows.
-		if f.Last+recordedWithin >= h.firstEpoch(&own) || !h.hasWitness(f, own.key) {
-			fates = append(fates, f)
-		}
+		add(f)
 	}
 	return fates
+}
+
+// endedAfter returns for how many epochs the rows of a node that has stopped are awaited. Its tombstone must outlast them.
+func (r *Roster) endedAfter() int64 {
+	return min(int64(r.silentEpochs()), int64(remembers(r.host.Epochs)/r.host.Epochs.Length/2))
 }
 
 // hasWitness reports whether any node but one has run for long enough after a fate to have recorded it.
