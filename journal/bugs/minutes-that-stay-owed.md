@@ -47,3 +47,12 @@ A further check, and random schedules, found three more:
 **Not repeated.** Once, after a clean stop and a start on an old disk, one epoch waited for that name, and `forget` gave 409. About 2,000 simulated fleets did not show it. We built a `forget` that also writes off each step of the history that names the node. No test reached that code, so it was dropped.
 
 **Not mended.** With default folders, an agent that takes the name of another on its host gets that one's folder. What its own folder had not delivered stays there, as on any disk that is left behind.
+
+Two waits that real agents had shown once each were then repeated in the simulator.
+
+| Case | Cause | Now |
+| --- | --- | --- |
+| After a long cut a node stopped, and started on an old copy of its folder. All later minutes waited for it. | Such a node holds later windows open until its backlog has risen. A stop withdrew that only if peers had all its older rows as it began, and the row of a dated write is old from the start. The old folder knew of nothing to withdraw. | A stop withdraws it when peers have taken those rows, however late. |
+| A node restarted twice on a full disk, first inside a cut. The cut's minutes waited for it. | Only a process's next successor covered its lost epochs, and that one crashed before it had a majority's names. 9 of 24 simulated fleets showed it. | The folder's last process covers them for all before it. None of the 24 fails. |
+
+The first did not show until the stop came just after a close, with the dated row made and not yet sent.

@@ -116,10 +116,14 @@ func (b *Book) coverAgain(epoch int64) {
 	}
 	if first < epoch {
 		a.uncovered = earliest(a.uncovered, first)
-		b.amend(b.host.ID, first, epoch-1, func(first, last int64) *body.Body {
-			return body.Cover(first, last, func(int64) ident.Ranges { return b.host.ID.Range() })
-		})
+		b.coverOwnID(first, epoch-1)
 	}
+}
+
+func (b *Book) coverOwnID(first, last int64) {
+	b.amend(b.host.ID, first, last, func(first, last int64) *body.Body {
+		return body.Cover(first, last, func(int64) ident.Ranges { return b.host.ID.Range() })
+	})
 }
 
 // makeUp says that the node sat out those of some epochs that it has not accounted for.

@@ -367,6 +367,7 @@ func (b *Book) Taken(key settle.Key, weight uint64) {
 		delete(b.loose, key)
 		b.taken = append(b.taken, takenRow{key, b.host.Now.Mono})
 	}
+	b.endHold()
 }
 
 // Busy reports whether some closed page, or some row of an earlier process, has yet to be Put.

@@ -28,8 +28,7 @@ type hold struct {
 	waived            bool
 }
 
-// holdOpen adds that claim to a page that closes, or withdraws those of earlier ones. A stop does so too, since its disk may never return.
-// But it leaves that to its successor if no peer has the rows, which then come only with the disk.
+// holdOpen adds that claim to a page that closes, or withdraws those of earlier ones.
 func (b *Book) holdOpen(p *Page) {
 	a, h := &b.attendance, &b.attendance.hold
 	_, ends := b.host.Epochs.OfMinutes(b.host.Epochs.MinuteOf(p.epoch), 1)
@@ -48,11 +47,26 @@ func (b *Book) holdOpen(p *Page) {
 	case a.uncovered != 0 || b.hasUntaken(h.last):
 		h.ends = max(h.ends, p.epoch+b.epochsIn(risesIn))
 	}
-	if h.first != 0 && !h.waived && (p.epoch >= h.ends || p.tenure.Ended && !b.hasUntaken(h.last)) {
+	if p.epoch >= h.ends {
+		b.waiveHold()
+	}
+	b.saveAttendance()
+}
+
+// endHold has a stop withdraw the claims as soon as peers have its rows, since its disk may never return.
+// If they take none, the rows come only with the disk, and the claims are left to its next process.
+func (b *Book) endHold() {
+	if h := &b.attendance.hold; b.feeders.stopped && h.last != 0 && !h.waived && !b.Busy() && !b.hasUntaken(h.last) {
+		b.waiveHold()
+		b.saveAttendance()
+	}
+}
+
+func (b *Book) waiveHold() {
+	if h := &b.attendance.hold; h.first != 0 && !h.waived {
 		h.waived = true
 		b.claim(body.Claim{Disk: backlog, First: h.first, Last: h.last})
 	}
-	b.saveAttendance()
 }
 
 // hasUntaken reports whether no peer has some row that ends by an epoch.

@@ -76,12 +76,18 @@ func (b *Book) saveLife() {
 	b.log.Note(lifeNote, binary.BigEndian.AppendUint64(note, uint64(l.until)))
 }
 
-// makeUpFor is for the folder's last process, whose full disk has cost the log its table. Of the epochs that neither the log
-// nor the keepers have, nothing more can come.
-func (b *Book) makeUpFor(t body.Tenure) {
-	if n := &b.namesakes; n.others == nil && b.host.Names.Knows(b.open-1) && !slices.Contains(n.takenOver, t.Disk) {
-		n.takenOver = append(n.takenOver, t.Disk)
-		b.makeUp(max(t.Last, b.check.logEnd)+1, b.check.firstEpoch-1)
+// makeUpFor is for one of the folder's processes, whose full disk has cost the log its table. Of the epochs that neither the log
+// nor the keepers have, nothing more can come. A process that followed it may have ended before it could say so.
+func (b *Book) makeUpFor(t body.Tenure, isLast bool) {
+	n, first, last := &b.namesakes, max(t.Last, b.check.logEnd)+1, b.check.firstEpoch-1
+	if n.others != nil || !b.host.Names.Knows(b.open-1) || slices.Contains(n.takenOver, t.Disk) {
+		return
+	}
+	if n.takenOver = append(n.takenOver, t.Disk); isLast {
+		b.makeUp(first, last)
+	} else if first <= last { // It did not sit all of those out.
+		b.attendance.uncovered = earliest(b.attendance.uncovered, first)
+		b.coverOwnID(first, last)
 	}
 }
 
@@ -91,4 +97,8 @@ func (l life) covers(epoch int64) bool { return l.until > 0 && epoch <= l.until+
 // had reports whether the process of a disk, which ran until some epoch, was one of the folder's.
 func (l life) had(disk uint32, last int64) bool {
 	return l.covers(last) && slices.Contains(l.disks[:], disk)
+}
+
+func (l life) hadAll(tenures []body.Tenure) bool {
+	return !slices.ContainsFunc(tenures, func(t body.Tenure) bool { return !l.had(t.Disk, t.Last) })
 }

@@ -298,8 +298,8 @@ func (b *Book) review(rows []settle.Row) {
 			case t.Ended || t.Last <= ended:
 			case t.Ephemeral && !n.hasGivenUp(t.Disk, t.Last): // What it had not delivered has gone with it.
 				b.giveUp(t.Disk, t.Last, t.Last)
-			case !t.Ephemeral && len(later) == 0 && !b.feeders.sound && n.isTold && n.lived.had(t.Disk, max(t.Last, n.ran)):
-				b.makeUpFor(t)
+			case !t.Ephemeral && !b.feeders.sound && n.isTold && n.lived.had(t.Disk, max(t.Last, n.ran)) && n.lived.hadAll(later):
+				b.makeUpFor(t, len(later) == 0)
 			case !t.Ephemeral && len(later) == 0:
 				b.disownEpochsAfter(t)
 			}
