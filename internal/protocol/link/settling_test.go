@@ -65,3 +65,18 @@ func TestAKeeperThatIsSlowToAnswerGetsFewRetriesOfRows(t *testing.T) {
 		t.Errorf("acknowledged: %t, after %d tries", transfer.Acked(), n.datagramsFrom(n.a))
 	}
 }
+
+func TestRowsThatComeAfterAReaderDoNotShutItOut(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	deliver := func(kind Kind, size int) *Transfer {
+		return n.a.Deliver(n.b.self, kind, make([]byte, size), Bulk, n.now.Mono+time.Minute)
+	}
+	reply, rows := deliver(KindKept, 6<<20), deliver(KindRows, 100_000)
+	for began := n.now.Mono; !reply.Acked() && !rows.Acked() && n.now.Mono < began+time.Minute; n.sent, n.b.got = nil, nil {
+		n.a.pacer.throttle = throttle{rate: 500e3, at: n.now.Mono} // The reply takes twice rowsYieldFor.
+		n.run(10 * ms)
+	}
+	if !reply.Acked() {
+		t.Error("the rows have overtaken a reply that is as old")
+	}
+}

@@ -35,6 +35,8 @@ type WindowAsk struct {
 	rising bool
 	// doubted is as in part.
 	doubted bool
+	// rows are those that one reading has fetched, by their minutes. On busy hosts a further one would wait seconds for them again.
+	rows map[[2]int64]fetched
 }
 
 // Window says whom a window's figures count.
@@ -211,7 +213,7 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 			gaps = p.gaps(rows, known, to, 1)
 		}
 		p.showsStandIns(gaps, known, to, func(doubted bool) {
-			ask.doubted = doubted
+			ask.doubted, ask.rows = doubted, map[[2]int64]fetched{}
 			p.readSurveyed(ask, from, known, to, minutes, p.orByTheHour(ask, from, known, to, minutes, done))
 		})
 	})
@@ -430,29 +432,44 @@ func (p *Reader) readParts(ask WindowAsk, parts []part, unsettled string, done f
 	}
 	for i, part := range parts {
 		if part.settled {
-			p.fetchSettled(ask, part.from, part.to, 0, func(rows fetched, err error) {
+			p.fetchPart(ask, part, func(rows fetched, err error) {
 				pieces[i], failure = piece{part: part, rows: rows}, cmp.Or(failure, err)
 				p.fetchStated(ask, &pieces[i], end)
 			})
 			continue
 		}
-		p.readLive(ask, part, func(f Figures, err error) {
-			// Epochs that cannot be had are missing, as within one part.
-			if pieces[i] = (piece{part: part, live: f}); errors.Is(err, ErrTooLarge) || errors.Is(err, recall.ErrBusy) {
-				failure = err
-			}
-			pieces[i].live.lostEpochs = f.lostEpochs || err != nil && !errors.Is(err, errNoEpoch)
-			pieces[i].open = part.open || f.Open || err != nil && (!errors.Is(err, errNoEpoch) || len(p.History.Lacks(part.Span)) > 0)
-			if !part.compared {
-				end()
-				return
-			}
-			p.fetchSettled(ask, part.from, part.to, 0, func(rows fetched, err error) {
+		if pieces[i].part = part; part.compared {
+			left++
+			p.fetchPart(ask, part, func(rows fetched, err error) {
 				if pieces[i].open = pieces[i].open || err != nil; err == nil {
 					pieces[i].rows = rows
 				}
 				end()
 			})
+		}
+		p.readLive(ask, part, func(f Figures, err error) {
+			// Epochs that cannot be had are missing, as within one part.
+			if pieces[i].live = f; errors.Is(err, ErrTooLarge) || errors.Is(err, recall.ErrBusy) {
+				failure = err
+			}
+			pieces[i].live.lostEpochs = f.lostEpochs || err != nil && !errors.Is(err, errNoEpoch)
+			pieces[i].open = pieces[i].open || f.Open || err != nil && (!errors.Is(err, errNoEpoch) || len(p.History.Lacks(part.Span)) > 0)
+			end()
 		})
 	}
+}
+
+// fetchPart fetches a part's rows, unless an earlier reading of the window has.
+func (p *Reader) fetchPart(ask WindowAsk, of part, done func(fetched, error)) {
+	minutes := [2]int64{of.from, of.to}
+	if rows, ok := ask.rows[minutes]; ok {
+		done(rows, nil)
+		return
+	}
+	p.fetchSettled(ask, of.from, of.to, 0, func(rows fetched, err error) {
+		if err == nil && ask.rows != nil {
+			ask.rows[minutes] = rows
+		}
+		done(rows, err)
+	})
 }
