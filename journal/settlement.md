@@ -137,3 +137,12 @@ On the real day of 1,000 nodes, settlement took 1,499.5 bytes a node and epoch, 
 | Rejected: the same at every level, with the first change | 1,580 |
 
 We expected the last two to save a round trip's datagrams. Probably the rows often went to a peer that then named a nearer keeper, and had to pass them on. That was not traced.
+
+It later stood at 1,470. A tally of the requests showed that half is a process's row going to two keepers in each epoch, in about 160 bytes and two datagrams' heads. A quarter was the first checks of new ties, and the offers that follow them.
+
+| Change, each added to the one before | Bytes |
+| --- | --- |
+| A new keeper takes the peer that sent it the shelf for checked, and so sends no row back | 1,427 |
+| Recent rows go unasked to a keeper that has none of their quarter of an hour | 1,407 |
+
+We had aimed for a tenth, and got 4%. Both changes save only where keepers change. In a steady fleet, the one large saving in sight is to send a row as its difference from the last version. That needs the old body at both ends, and was not built.

@@ -585,7 +585,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [Two tests that needed an idle host](two-tests-that-needed-an-idle-host.md) | Mended | `endtoend.TestAFollowerFailsIfItsAgentEndedWithLinesInHand` |
 |  | [Unsent rows that no mark names](unsent-rows-that-no-mark-names.md) | In part | `own.TestADatedWriteOfARecoveredLogIsADuplicateOnlyIfItsRowHasLeft`; `own.TestAnUndatedWriteIsADuplicateOnlyIfItsRowHasLeft`, expected to fail |
 |  | [Rows stayed untaken after a long outage](untaken-after-a-long-outage.md) | Open | `faults.TestNoRowStaysUntakenAfterAnOutageOfTwelveDays`, expected to fail |
-|  | [A stop's rows kept one copy](a-stop-that-left-one-copy.md) | In part | `faults.TestTheRowsOfAScaleInOutlastOneMoreLoss`; `faults.TestAMinuteTurnsFinalThoughAStopsTakersVanish` and `faults.TestAStoppedNodesLastRowOutlastsTwoDisks`, expected to fail |
+|  | [A stop's rows kept one copy](a-stop-that-left-one-copy.md) | Mended | `faults.TestTheRowsOfAScaleInOutlastOneMoreLoss`, `faults.TestAStoppedNodesLastRowOutlastsTwoDisks`, `faults.TestAMinuteTurnsFinalThoughAStopsTakersVanish` |
 |  | [Two short totals that had lost nothing](writes-that-were-never-confirmed.md) | Mended | `otlp.TestADeltaWithNoStartThatMeetsACloseCountsInTheNextEpochUnflagged` |
 |  | [The zone in a line's date was ignored](zones-in-a-lines-date.md) | Mended | `follow.TestADatesZoneIsObeyedInEverySpelling` |
 |  | [A retry counted twice after a deploy of the keepers](a-retry-after-a-deploy-of-the-keepers.md) | Mended | `faults.TestAnOrdinaryStartHoldsUpNoNamedWrite` |

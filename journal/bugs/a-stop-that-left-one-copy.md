@@ -35,10 +35,7 @@ With `-luck` 1 to 3 it passed three times with the fix, and twice without. On 4b
 
 **Wrong guesses.** One scale-in of a calm fleet with undated writes showed nothing in 40 fleets. It took dated writes, or strain. A yielding node's pause of 30 s fitted the times that were seen, and had no part in them.
 
-**What is left.**
-
-- A taker that vanishes within those seconds still takes the rows along. Two takers for every stop would close that, at the price of longer stops on busy hosts.
-- The minute then waits for the stopped node, even after `peerstat forget`. `TestAMinuteTurnsFinalThoughAStopsTakersVanish` shows it, and is expected to fail.
+That fix left the cases below. [One rule](#one-rule) has since mended them.
 
 **Test.** `TestTheRowsOfAScaleInOutlastOneMoreLoss`.
 
@@ -50,12 +47,7 @@ The first test stops its nodes at one instant. With up to 0.4 s between the stop
 **Cause.** A taker passes the row on, and then one of the two stops too. It leaves the shelf with the node that has the row already, so nothing is sent, and that node does not see the row as left with it. A strained node holds such a row back until the minute ends.
 Six of the 23 were traced, and all went so. The real agents' run fits that, but its logs cannot prove it.
 
-**The fix is not in the product.** It is [a patch](a-stop-that-left-one-copy.patch), with its test. With it `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` fails, on a stop that takes over 8 s. We do not know whether the patch slows stops, or only draws that test afresh.
-When a stopping peer leaves a shelf with a node that sends one copy, that node treats the open minute's rows which all its ties may lack as left with it. Calm hosts do as before.
-
-**What it leaves.** 2 of those 100 fleets still have rows with one copy, all of earlier minutes. Their one holder still takes the stopped node for the first keeper, until its next check.
-
-**Test.** `TestAStoppedNodesLastRowIsCopiedAgainWhenItsTakerStops`. Without the fix 7 of its 16 fleets fail.
+**A first patch** hurried only the open minute's rows that all of a strained taker's ties might lack. It left 2 of those 100 fleets with one copy of earlier minutes, since the holder still took the stopped node for the first keeper.
 
 ## Two copies until the minute ends
 
@@ -73,6 +65,28 @@ The fleet's total has the writes from a live answer. The minute says `partial`, 
 **Cause.** An open minute's three copies are its maker's and two keepers'. The third keeper gets only whole minutes, and nothing replaces the maker's copy when that stops.
 The checker is right: a schedule loses two disks besides those of clean stops, and a row should outlast that.
 
-**Not mended.** The first keeper should give a stopped process's row to every keeper at once. It must then learn of the stop even if another node was the taker. That changes the traffic of every stop, and was not built.
+## One rule
 
-**Test.** `TestAStoppedNodesLastRowOutlastsTwoDisks`, expected to fail.
+Each case came from a row that waited for its minute's end because other copies were assumed. So: **once any holder of a shelf has stopped, its new rows are due at all their keepers.**
+The taker marks the rows that are open or under 20 s old, and checks its ties again. If it is not the first keeper, its request passes the news on. The next version of a row clears the mark, so a maker that still runs costs one round of copies.
+
+That replaces the rule for a row that a stop has left and no other node has. A stand-in still gets an old row at once if it has no second copy, since that also covers crashes.
+
+| Option | Why not |
+| --- | --- |
+| Read the stop from the row's body | Rows of dated writes say nothing of it, and nor does the row of a crashed maker whose keeper stops. |
+| Mark the stop in the row's weight | The write log derives its numbers from weights. |
+| Take a row that has not changed for an epoch as due | It needs no message, but takes 15 to 20 s. |
+| Infer it when a row comes from a third node | Spare copies come that way too, most often in an overload. |
+| Two takers for every stop | Stops on busy hosts are already slow, and a vanished pair would still need the write-off below. |
+
+These were argued and not built. In 16 deploys on saturated hosts the rule took the median stop from 1.81 s to 1.89 s, and the 99th percentile from 4.8 s to 5.2 s. [Other changes](slow-stops-on-busy-hosts.md#reads-were-the-larger-part) won that back.
+
+**Tests.** `TestAStoppedNodesLastRowOutlastsTwoDisks` and `TestAStoppedNodesLastRowIsCopiedAgainWhenItsTakerStops`.
+
+## Takers that vanish
+
+No rule saves a row whose takers vanish in the moment after the stop. But its minute then waited for the stopped node for eight days, since only a node that falls silent was ever written off.
+Now the neighbours of a node that has stopped or left read its shelf once, after `--forget-after`. If its rows do not end in that stop, they write it off. To write off every such node unread would be as right, and cost a row for each of some twenty minutes.
+
+**Test.** `TestAMinuteTurnsFinalThoughAStopsTakersVanish`.

@@ -52,3 +52,29 @@ The case that had failed most then passed 40 draws of 40. `TestAStopWithNoReadin
 **After the mends for lost rows,** a stop of over 6 s came in 6 of 14 draws, where it had in 2 of 14. The median stop rose from about 2.0 s to 2.2 s, and the longest from 6.6 s to 7.5 s.
 Four of those six waited for a record, and two for rows. Twice the stop's rate and window gave 4 of 14, with up to 8.7 s, so that was not kept.
 The limit of 6 s is now in `TestAStopOnBusyHostsTakesAtMostTwiceAsLong`, which is expected to fail. The test of windows allows 8 s, and demands the same of them.
+
+## Reads were the larger part
+
+The test of windows was said to fail in many draws. With a trace of every stop and read, 2 of 16 draws failed at a90910eb, both on a read of over 25 s. Reads took 12.7 s at the median, and no stop took over 6.9 s.
+
+| A read waited for | Fix |
+| --- | --- |
+| A minute whose slices have not all risen is read again, beside its live answers. That reading fetched the answers, and then 1.2 MB of the same rows. | It keeps the first reading's rows, and fetches any others beside the answers. By itself that took the 90th percentile from 21 s to 13 s in 11 draws, though other draws later gave 19 s. |
+| Rows that had queued for 5 s went before every reply. A keeper with a backlog always had some, so 335 KB stood still for 13 s. | Rows go first only if they are 5 s older than the oldest reply. |
+| A wait for the CPU passed for a queue, and cut a reply's rate to 16 KB a second. | A reply's round trips may be longer by twice the node's own lateness. |
+
+A round trip takes half a second on such hosts, and the slowest stops made five in a row for one shelf.
+
+| A stop waited for | Fix |
+| --- | --- |
+| A process's hour, which was offered and sent only after its minutes | A taker that has the minutes makes the hour itself. |
+| A check that found which older rows to offer | The first request offers them. |
+| Small rows that a large one had crowded out of the first request | They have their own 16 KB. |
+| A second taker, since the first had begun to stop after it saved the rows | A row that a taker has saved is that node's to pass on. |
+| The lost reply to a request from before the stop, for up to 4.5 s | A stop abandons those requests. |
+| A taker that exited between its acknowledgement and its reply, for 8 s | After 1.2 s a strained stop also asks another. |
+
+The fixes for stops were measured in three steps, not singly. The third and the fourth left the 99th percentile about where it was, at 5.0 s.
+
+**What is left.** A read still takes about 20 s if no holder has one of its live epochs. It searches for 8 s, and then fetches the live rows of eight epochs to get one.
+A stop of over 6 s has become too rare for its test to show every time, so that test now has 75 nodes on a core in place of 50.

@@ -17,7 +17,7 @@ None of these has a test yet.
 
 **Leads of independent tests:**
 
-- With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6.
+- With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6. A hundred simulated scale-ins with writes of all ages, twenty of them on strained hosts, did not repeat that.
 - After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
 - With its clock 50 s behind, an OTLP sender's backlog landed a minute early after a crash, flagged.
 - A new region's first node was killed within 0.1 s of its first `saved` write. The minute was final at 0, and later had 1,000. The fleet had not heard of the node.
@@ -40,8 +40,6 @@ None of these has a test yet.
 
 - At a7638ae7, six agents with no fault took dated writes all the time. Eleven reads found a minute not `final` over two minutes after its end and 70 s after its last dated write, with nothing owed. Those minutes turned final later.
 - Three seconds after a heal, a `final` window of an ephemeral fleet had a stale total, which disagreed with another counter. That may be a wrong figure.
-- A node got SIGTERM after two cuts, and started in place on a copy of its folder that was five minutes old. Every later minute waited for it, for the seven that were watched. `forget` was not tried.
-- After a stop on a full disk inside a cut, which exited with 6, one minute still waited for that node ten minutes after its restart.
 - A cut-off site that had paged, and restarted on a full disk, did not resolve the page. That was in both of two runs.
 - Under a CDN's load, ten minutes by region lacked one to four epochs, and said so, in each of three runs.
 - With restarts and replaced senders, four in five safe reads of OTLP metrics were refused. Nobody checked whether each had to be.
@@ -52,4 +50,4 @@ None of these has a test yet.
 **Some tests pass only in most runs or draws.**
 
 - These failed at a load of over 60 on 32 cores: the audits, whose stops then take over 3 s; and `TestInstrumentedServices`, [if its agent stalls across a close](otlp-figures-that-were-too-high.md#970-of-1000).
-- `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` fails in many draws, on a slow read or stop. `TestTheRealDayIsCheap` is within 3% of its ceiling for settlement. The slow crowd's expected failure demands a count of 1,200, which some draws miss. Any change to the protocol draws all three afresh.
+- `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` fails in [a few draws](slow-stops-on-busy-hosts.md#reads-were-the-larger-part). `TestTheRealDayIsCheap` is within 7% of its ceiling for settlement. The slow crowd's expected failure demands a count of 1,200, which some draws miss. Any change to the protocol draws all three afresh.

@@ -94,8 +94,8 @@ func TestARecountThatComesWithTheDeadlineIsNoRepeat(t *testing.T) {
 }
 
 // deployOnBusyHosts restarts each node once in 45 s, on hosts that are short of CPU. It returns just before half of them stop within 5 s.
-func deployOnBusyHosts(t *testing.T, seed uint64, stopTakes time.Duration) *fleet {
-	o := scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 16, CPU: scenario.CPU{Cost: 300 * time.Microsecond, Spike: 1, PerCore: 50, Batch: true}}
+func deployOnBusyHosts(t *testing.T, seed uint64, perCore int, stopTakes time.Duration) *fleet {
+	o := scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 16, CPU: scenario.CPU{Cost: 300 * time.Microsecond, Spike: 1, PerCore: perCore, Batch: true}}
 	o.CounterSeries = scenario.UsualSeries
 	s := inRegions(t, o, 70, 24, 16, 12, 10, 6, 5, 3, 2, 1, 1)
 	const deploy, scaleIn = 5, 11
@@ -110,11 +110,12 @@ func deployOnBusyHosts(t *testing.T, seed uint64, stopTakes time.Duration) *flee
 	return f
 }
 
+// With 50 nodes on a core that is too rare to show every time.
 func TestAStopOnBusyHostsTakesAtMostTwiceAsLong(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A stop on saturated hosts can take over 6 s", `has not restarted`, untilOneFails(12, func(t *testing.T, seed uint64) {
-		deployOnBusyHosts(t, seed, 2*scenario.StopWithin)
+		deployOnBusyHosts(t, seed, 75, 2*scenario.StopWithin)
 	}))
 }
 
@@ -122,7 +123,7 @@ func TestWindowsOutliveADeployAndAScaleInOnBusyHosts(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const last = 14
-	f := deployOnBusyHosts(t, 0, 8*time.Second)
+	f := deployOnBusyHosts(t, 0, 50, 8*time.Second)
 	f.until(f.Deadline(last) + 2*time.Second)
 	ended, readers := 0, []int{1, 71, 95, 111, 123}
 	ask := node.Ask{Epoch: new(f.Base() + last), Window: (last - 2) * f.Length}

@@ -11,7 +11,6 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -58,21 +57,50 @@ func TestTheRowsOfAScaleInOutlastOneMoreLoss(t *testing.T) {
 	})
 }
 
-// The third keeper of an open minute is its maker, and the node that takes its place gets the row only at the minute's end.
-func TestAStoppedNodesLastRowOutlastsTwoDisks(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A stopped node's rows can have too few copies for a while", `no copy is left`, func(t *testing.T) {
-		const going = 7
-		w := startEphemeral(t, inRegions(t, ordinary, 6, 6), time.Minute)
+// Strained nodes stop one just after another, so one may take a last row, pass it on and then go too.
+// The node that is left with the only copy must not wait for the minute's end.
+func TestAStoppedNodesLastRowIsCopiedAgainWhenItsTakerStops(t *testing.T) {
+	inFleets(t, 16, func(t *testing.T, o scenario.Options) {
+		o.Loss = new(0.1)
+		dice := rand.New(rand.NewPCG(o.Seed, 4))
+		going := dice.Perm(6)[:3]
+		w := startEphemeral(t, inRegions(t, o, 6, 6), time.Minute)
 		w.settle()
-		w.writeAs(going, node.Write{})
-		w.Stop(going)
-		w.until(w.Now() + 15*time.Second)
-		if holders := w.holdersOf(w.lastRowOf(going)); len(holders) < 2 {
-			known.Errorf(t, "only the machines %v have the row", holders)
-		} else if len(holders) == 2 {
-			t.Errorf("no copy is left if the machines %v lose their disks", holders)
+		for range 5 {
+			w.strain(w.At(w.Now()))
 		}
+		for _, m := range going {
+			w.until(w.Now() + time.Duration(dice.Int64N(int64(400*ms))))
+			w.writeAs(m, node.Write{})
+			w.Stop(m)
+		}
+		w.strain(w.At(w.Now()))
+		w.until(w.Now() + 8*time.Second)
+		for _, m := range going {
+			if holders := w.holdersOf(w.lastRowOf(m)); w.Running(m) || len(holders) < 2 {
+				t.Errorf("only the machines %v have the last row of %d", holders, m)
+			}
+		}
+	})
+}
+
+// The maker is one of an open minute's three holders. The node that takes its place must not wait for the minute's end.
+func TestAStoppedNodesLastRowOutlastsTwoDisks(t *testing.T) {
+	each(t, map[string]bool{"calm hosts": false, "strained hosts": true}, func(t *testing.T, strained bool) {
+		inFleets(t, 6, func(t *testing.T, o scenario.Options) {
+			going := 6 + int(o.Seed)
+			w := startEphemeral(t, inRegions(t, o, 6, 6), time.Minute)
+			w.settle()
+			for i := 0; strained && i < 3; i++ {
+				w.strain(w.At(w.Now()))
+			}
+			w.writeAs(going, node.Write{})
+			w.Stop(going)
+			w.until(w.Now() + 8*time.Second)
+			if holders := w.holdersOf(w.lastRowOf(going)); len(holders) < 3 {
+				t.Errorf("no copy is left if the machines %v lose their disks", holders)
+			}
+		})
 	})
 }
 
@@ -87,29 +115,30 @@ func (w *writers) lastRowOf(m int) (key settle.Key, weight uint64) {
 	return key, weight
 }
 
-// The writes are lost with their last copy. The minute should then write the node off, as it would one that had vanished.
+// The writes are lost with their last copy. The minute must then write the node off, as it would one that had vanished.
 func TestAMinuteTurnsFinalThoughAStopsTakersVanish(t *testing.T) {
 	testtool.Long(t)
-	t.Parallel()
-	known.Bug(t, "A minute can stay owed though nothing more is due", `the minute waits for`, func(t *testing.T) {
-		const going = 7
-		w := startEphemeral(t, inRegions(t, ordinary, 6, 6), time.Minute)
-		end, id := w.settle(), ident.Of(w.s.RegionName(going), w.s.Nodes[going].Name)
+	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
+		going := 6 + int(o.Seed)
+		w := startEphemeral(t, inRegions(t, o, 6, 6), time.Minute)
+		end := w.settle()
+		w.writeFor(time.Duration(o.Seed) * 12 * time.Second)
 		w.writeAs(going, node.Write{})
 		w.Stop(going)
 		for w.Running(going) {
 			w.until(w.Now() + 10*ms)
 		}
-		for key, weight := range w.Rows(going) {
-			if key.Level == settle.Process && key.ID == id && time.Duration(key.End())*time.Second == end {
-				for _, m := range w.holdersOf(key, weight) {
-					w.Kill(m)
-				}
+		var takers []int
+		for range 100 { // Some copies are still on their way.
+			for _, m := range w.holdersOf(w.lastRowOf(going)) {
+				w.Kill(m)
+				takers = append(takers, m)
 			}
+			w.until(w.Now() + 10*ms)
 		}
-		w.writeFor(8 * time.Minute)
-		if r, _ := w.read(end, time.Minute); !r.Final {
-			t.Errorf("the minute waits for %v", r.Window.WaitingFor)
+		w.writeFor(5 * time.Minute)
+		if r, _ := w.read(end, time.Minute); !r.Final || r.Window.WrittenOff != len(takers)+1 {
+			t.Errorf("%d takers have vanished, and the minute is %+v", len(takers), r.Window)
 		}
 	})
 }

@@ -27,6 +27,8 @@ const (
 	keptLong
 	// bequeathed: a peer has saved it for this node's stop.
 	bequeathed
+	// handedOver: that peer has joined, so it passes the row on even if it stops next.
+	handedOver
 )
 
 // IsOnDisk reports whether a process's minute that is Taken would outlast a crash of every node. Until then it must stay in the write log.
@@ -121,11 +123,31 @@ func (q *request) patience() time.Duration {
 func (s *Service) prove(e *entry, q *request, a *response) {
 	switch {
 	case q.flags&stops != 0:
-		if e.proof != bequeathed && e.Level != Answer {
+		if e.proof < bequeathed && e.Level != Answer {
 			s.company.movedAt = s.Now.Mono
 		}
-		e.proof, e.safe = bequeathed, e.safe || q.flags&lastResort == 0
+		if e.proof = max(e.proof, bequeathed); q.flags&lastResort == 0 && e.proof != handedOver {
+			e.proof, e.safe = handedOver, true
+			s.held(q.shelf).handOverHourOf(e)
+		}
 	case a.flags&prompt != 0 && e.unproven == 0:
 		e.proof = max(e.proof, keptLong)
+	}
+}
+
+// handOverHourOf spares a stop the round trips for a process's hour, once peers have all the minutes from which they can make it again.
+func (sh *shelf) handOverHourOf(minute *entry) {
+	hour := sh.find(minute.hour())
+	if minute.Level != Process || hour == nil {
+		return
+	}
+	var weight uint64
+	for key := range hour.minutes {
+		if e := sh.find(key); e != nil && e.proof == handedOver {
+			weight += e.weight
+		}
+	}
+	if weight >= hour.weight {
+		hour.proof, hour.safe = handedOver, true
 	}
 }

@@ -24,7 +24,7 @@ const (
 	maxPacked, smallRow = 2 * requestBytes, 4 << 10
 )
 
-// The flags of a request.
+// The flags of a request. The usual ones fit into the first byte.
 const (
 	checks      = 1 << iota // it has a check
 	wantsToDrop             // the sender holds rows that it does not make
@@ -34,12 +34,13 @@ const (
 	spareCopy               // the sender sees to the row's other copies itself
 	packed                  // all that follows the flags is compressed
 	oneSided                // its sums may be of one side of a cut
+	orphans                 // a holder of the shelf has stopped
 )
 
 // request gives a keeper rows, offers it others, and may check that it has all the rest.
 type request struct {
 	shelf Shelf
-	flags byte
+	flags uint64
 	// named is a hash of the keepers that the receiver last named. Before it has, it is of those that the sender expects, which are not sent.
 	named    uint16
 	expected []link.Peer
@@ -179,10 +180,13 @@ func readBare(r *wire.Reader, source Source) Row {
 // append writes a request of some process's.
 func (q *request) append(b []byte, from Source) []byte {
 	flagsAt := len(b)
+	b = binary.AppendUvarint(b, q.flags)
+	restAt := len(b)
 	if len(q.rows) == 1 && len(q.offers) == 0 && q.rows[0].Weight < 1<<63 {
-		b = appendBare(append(b, q.flags|bare), q.rows[0], from)
+		b[flagsAt] |= bare
+		b = appendBare(b, q.rows[0], from)
 	} else {
-		b = appendRows(appendRows(Source(q.shelf).Append(append(b, q.flags)), q.rows), q.offers)
+		b = appendRows(appendRows(Source(q.shelf).Append(b), q.rows), q.offers)
 	}
 	if c := &q.check; q.flags&checks != 0 {
 		b = binary.BigEndian.AppendUint16(b, q.named)
@@ -194,10 +198,10 @@ func (q *request) append(b []byte, from Source) []byte {
 			b = wire.AppendInt(b, c.lag)
 		}
 	}
-	if rest := b[flagsAt+1:]; len(rest) <= smallRow || len(q.rows) > 1 && len(rest) <= maxPacked {
+	if rest := b[restAt:]; len(rest) <= smallRow || len(q.rows) > 1 && len(rest) <= maxPacked {
 		if block := wire.AppendBytes(nil, snappy.Encode(nil, rest)); len(block) < len(rest) {
 			b[flagsAt] |= packed
-			b = append(b[:flagsAt+1], block...)
+			b = append(b[:restAt], block...)
 		}
 	}
 	return b
@@ -216,7 +220,7 @@ func unpack(r *wire.Reader) {
 }
 
 func readRequest(r *wire.Reader, from Source) *request {
-	q := &request{flags: r.Byte()}
+	q := &request{flags: r.Uvarint()}
 	if q.flags&packed != 0 {
 		unpack(r)
 	}

@@ -118,16 +118,22 @@ func (s *Service) planRound() (round []outgoing, rows int) {
 func load(store Store, round []outgoing) (loaded int, missed misses) {
 	for total := 0; loaded < len(round) && total < roundBytes; loaded++ {
 		q := round[loaded].request
-		planned, bytes := q.rows, 0
+		planned, bytes, limit := q.rows, 0, requestBytes
 		q.rows = nil
 		for i, want := range planned {
+			if i == q.needed {
+				limit = bytes + blindBytes
+			}
 			got := missed.get(store, want.Key)
 			if got == nil {
 				continue
 			}
-			if bytes += len(got[0].Body); i < q.needed && (len(q.rows) == 0 || bytes <= requestBytes) || bytes <= blindBytes {
+			if bytes += len(got[0].Body); bytes <= limit || i < q.needed && len(q.rows) == 0 {
 				q.rows = append(q.rows, got[0])
 			} else {
+				if i >= q.needed { // To offer them now spares a stop the round trip in which a check would find them.
+					q.offers = append(q.offers, planned[i:min(len(planned), i+blindOffers, i+maxOffers-len(q.offers))]...)
+				}
 				break
 			}
 		}
@@ -147,7 +153,7 @@ func (s *Service) dispatch(round []outgoing, n int) {
 			o.tie.leftOut++
 			continue
 		}
-		o.tie.leftOut, o.tie.weight = 0, o.weight()
+		o.tie.leftOut, o.tie.weight, o.tie.sentAt = 0, o.weight(), s.Now.Mono
 		body := o.append(nil, s.process())
 		cost += max(len(body), bytesOf(o.rows), leastCost) // Compression saves the receiver no work.
 		for j := range o.rows {
@@ -164,6 +170,13 @@ func (s *Service) dispatch(round []outgoing, n int) {
 // withdraw ends a tie's request, if the link has yet to deliver it.
 func (s *Service) withdraw(t *tie) {
 	if t.sending.Flowing() || t.sending.Unpaid() {
+		s.abandon(t)
+	}
+}
+
+// abandon ends a tie's request, and ignores any reply.
+func (s *Service) abandon(t *tie) {
+	if t.sending != nil {
 		t.sending.Cancel()
 		s.calls.open = slices.DeleteFunc(s.calls.open, func(c *call) bool { return c.transfer == t.sending })
 		t.sending, t.busy = nil, false

@@ -33,7 +33,7 @@ type entry struct {
 	unsent, unsure uint8
 	// given is set if the row came through Put, and taken once another node has had it.
 	given, taken bool
-	// entrusted is set if it came from a node that was stopping.
+	// entrusted is set if a node that held it has stopped. A process's row is then due at all its keepers (stop.go).
 	entrusted bool
 	// unproven is for how many more beats a peer's copy may be in its memory alone.
 	unproven uint8
@@ -53,7 +53,7 @@ func (e *entry) owe(bits uint8) {
 }
 
 func (sh *shelf) memory() int {
-	const shelfBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 176, 64, 104, 144, 40, 192
+	const shelfBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 176, 64, 104, 152, 40, 192
 	bytes := shelfBytes + cap(sh.rows)*entryBytes + len(sh.summed)*summedBytes
 	for _, t := range sh.ties {
 		bytes += tieBytes + cap(t.named)*peerBytes + (len(t.covered)+7)/8*coveredBytes

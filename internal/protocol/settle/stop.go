@@ -2,6 +2,7 @@ package settle
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,13 +13,17 @@ import (
 // rows already. But any node will do, since it passes on the rows that it is given.
 
 // blindBytes is how much of a shelf a stopping node sends without asking whether the taker has it. A stop may leave no time to ask.
-const blindBytes = 16 << 10
+// It offers the next blindOffers rows.
+const blindBytes, blindOffers = 16 << 10, 16
 
 // keepersReplyIn is how long a last copy waits for a keeper, before it also goes to a peer that is known to stay.
 const keepersReplyIn = 600 * time.Millisecond
 
 // A stop tries so many disks for a shelf. After that it leaves the rows in a peer's memory, and does not count them as taken.
 const disksTried = 3
+
+// maxTakers bounds the peers that are given a shelf at once. Each tie needs one of an entry's bits.
+const maxTakers = 6
 
 // freshFor is about how long a row takes to reach all its keepers.
 const freshFor = 2 * time.Minute
@@ -87,17 +92,29 @@ func (s *Service) Pass() {
 	}
 	s.Stop()
 	s.passing, s.beatAt, s.sender.freeAt = true, s.Now.Mono, s.Now.Mono
-	for _, c := range s.calls.open {
-		if c.until == c.heardBy { // Its tie would be busy for longer than a stop takes.
-			c.heardBy = min(c.heardBy, s.Now.Mono+s.silence(c.to))
-			c.until, s.calls.next = c.heardBy, min(s.calls.next, c.heardBy)
+	for _, sh := range s.shelves {
+		for _, t := range sh.ties { // A reply that was lost would keep its tie busy for longer than a stop takes.
+			s.abandon(t)
 		}
 	}
 	s.after(keepersReplyIn, func() { s.company.overdue, s.beatAt = true, s.Now.Mono })
 	if s.Link.Strained() {
-		s.after(2*keepersReplyIn, func() { s.company.stalled, s.beatAt = true, s.Now.Mono })
+		s.after(2*keepersReplyIn, s.noteStall)
 	}
 	s.askHolders()
+}
+
+// noteStall has the takers chosen again, for as long as a strained stop lasts.
+func (s *Service) noteStall() {
+	s.company.stalled, s.beatAt = true, s.Now.Mono
+	s.after(keepersReplyIn, s.noteStall)
+}
+
+// isStuck reports whether a strained stop has waited for long for a shelf's taker, which may have exited after its acknowledgement.
+func (s *Service) isStuck(sh *shelf, p link.Peer) bool {
+	return s.company.stalled && slices.ContainsFunc(sh.ties, func(t *tie) bool {
+		return t.Peer == p && t.sending != nil && !t.sending.Flowing() && s.Now.Mono >= t.sentAt+2*keepersReplyIn
+	})
 }
 
 // Progress is for a node that is stopping.
@@ -147,6 +164,9 @@ func (s *Service) mayBeLast(sh *shelf, e *entry) bool {
 	if !e.safe && e.taken && s.goesByTheHour(e.Key) { // No peer takes it but in its hour.
 		e = cmp.Or(sh.find(e.hour()), e)
 	}
+	if e.proof == handedOver {
+		return false
+	}
 	if e.Level == Process {
 		return !e.safe || !s.keepersStay(sh)
 	}
@@ -169,7 +189,7 @@ func (s *Service) Stranded() (keys []Key) {
 		}
 		for i := range sh.rows {
 			switch e := &sh.rows[i]; {
-			case e.proof == bequeathed, s.mayBeRefused(e.Key):
+			case e.proof >= bequeathed, s.mayBeRefused(e.Key):
 			case s.isBelow(s.company.givenUp, e.Key) && (e.taken || !e.given):
 			case e.Level == Process && sh.vouched && e.safe:
 			case e.Level != Process && (sh.vouched || s.isFresh(e)):
@@ -186,11 +206,27 @@ func (s *Service) MovedAt() time.Duration { return s.company.movedAt }
 
 // isOnlyCopy reports whether a process's row may be on no other node that stays.
 func (s *Service) isOnlyCopy(e *entry) bool {
-	return !e.safe && e.Level == Process && (e.entrusted || s.isOwn(e))
+	return !e.safe && (e.isOrphan() || s.isOwn(e))
 }
 
-// isLeftHere reports whether a stopping node has left a process's row with this one, and no other is known to have it.
-func (e *entry) isLeftHere() bool { return e.Level == Process && e.entrusted && !e.taken }
+// isOrphan reports whether a process's row has lost a holder to a stop. It is due at all its keepers now, whatever its age and however busy the host.
+func (e *entry) isOrphan() bool { return e.Level == Process && e.entrusted }
+
+// adopt is told that a holder of a shelf has stopped. That may have been the maker of any new row, or the only other node to have it.
+func (s *Service) adopt(sh *shelf) {
+	cutoff := s.cutoff(sh.name)
+	for i := range sh.rows {
+		if e := &sh.rows[i]; e.Level == Process && !e.entrusted && !s.isOwn(e) && (e.End() > cutoff || e.unproven > 0) {
+			if e.entrusted = true; !sh.first { // The offer tells the first keeper, which may have the row already.
+				e.unsure = math.MaxUint8
+			}
+		}
+	}
+	for _, t := range sh.ties { // These may have stopped too.
+		t.checkedAt = s.Now.Mono - longestCheckGap
+	}
+	s.offer(sh)
+}
 
 // Stays tells a stopping node of a peer that has joined, and is not stopping.
 func (s *Service) Stays(p link.Peer) {
@@ -258,8 +294,11 @@ func (s *Service) takers(sh *shelf, keepers []link.Peer, keeperWent bool) []link
 	if !c.overdue { // Until then its ties may be those of a first keeper.
 		peers = peers[:min(len(peers), wanted)]
 	}
-	if (s.isLingering() || c.stalled) && len(c.stayers) > 0 && !slices.ContainsFunc(peers, stays) && s.progressOf(sh) <= LastCopies {
-		return append(peers, c.stayers[0])
+	isReliable := func(p link.Peer) bool { return stays(p) && !s.isStuck(sh, p) }
+	if (s.isLingering() || c.stalled) && len(peers) < maxTakers && !slices.ContainsFunc(peers, isReliable) && s.progressOf(sh) <= LastCopies {
+		if at := slices.IndexFunc(c.stayers, isReliable); at >= 0 {
+			return append(peers, c.stayers[at])
+		}
 	}
 	return peers
 }

@@ -44,8 +44,9 @@ type tie struct {
 	nearest bool
 	// due is set when there may be something to send, busy while a request is out, and cut once the peer is no keeper.
 	due, busy, cut bool
-	// sending is the request that is out.
+	// sending is the request that is out, since sentAt.
 	sending *link.Transfer
+	sentAt  time.Duration
 }
 
 // reset forgets what a keeper has. Its next check will show that for the rows up to a cutoff.
@@ -79,10 +80,10 @@ func (s *Service) sendsOneCopy() bool { return s.Link.Strained() || s.Link.Narro
 // isUrgent reports whether a row goes to a keeper before its period has ended. A process's row goes to two other nodes,
 // so that it outlives the loss of two disks. A strained node sends only its own, and its keeper passes that on a second later (own.go).
 // Any other row goes to the first keeper, and but for strain from there to the second, which is in another region: a reader may already rely on it.
-// A stopping one sends all, since a row's process may have gone before it. For the same reason its taker passes them on at once.
+// A stopping one sends all, since a row's process may have gone before it. The rest of that rule is isOrphan.
 func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	switch {
-	case s.stopping, e.isLeftHere():
+	case s.stopping, e.isOrphan():
 		return true
 	case e.Level != Process:
 		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first || sh.first && e.Level != Answer && !s.sendsOneCopy())
@@ -153,7 +154,7 @@ func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 		case s.skips(sh, e), s.awaitsMinutes(sh, t, e, blind):
 		case blind && (e.safe || e.unsent&t.bit == 0) && (t.boot == 0 || (e.unsent|e.unsure)&t.bit != 0):
 			if len(spare) < maxRows/2 {
-				spare = append(spare, Row{Key: e.Key})
+				spare = append(spare, Row{Key: e.Key, Weight: e.weight})
 			}
 		case !t.checked && !s.stopping || (e.unsent|e.unsure)&t.bit == 0:
 		case e.End() > due && !s.isUrgent(sh, t, e):
@@ -161,7 +162,7 @@ func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 			left = true
 		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
 			q.rows = append(q.rows, Row{Key: e.Key})
-		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent || sh.lacksSecondCopy(e)):
+		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent || e.isOrphan() || sh.lacksSecondCopy(e)):
 			q.offers = append(q.offers, Row{Key: e.Key, Weight: e.weight})
 		default:
 			left = true
@@ -171,6 +172,10 @@ func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 	q.rows = append(q.rows, spare[:min(len(spare), maxRows-len(q.rows))]...)
 	if slices.ContainsFunc(q.rows, s.isOneSided) {
 		q.flags |= oneSided
+	}
+	isOrphan := func(row Row) bool { return sh.find(row.Key).isOrphan() }
+	if !sh.first && !s.stopping && (slices.ContainsFunc(q.rows, isOrphan) || slices.ContainsFunc(q.offers, isOrphan)) {
+		q.flags |= orphans
 	}
 	gap, idle := checkGap, len(q.rows)+len(q.offers) == 0
 	if !idle {
@@ -243,9 +248,16 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if q.shelf.Level == Group || q.shelf.Level == History {
 		s.followLag(q.check.lag)
 	}
+	// A new keeper has only what the first has sent it. To check that, and send the open rows back, would double the cost of each new tie.
+	isNew := len(sh.rows)+len(sh.ties) == 0 && q.flags&(spareCopy|stops) == spareCopy && q.shelf != AnswersShelf
+	if isNew {
+		back = &tie{Peer: from.Peer, bit: 1, boot: from.Boot, checked: true, checkedAt: s.Now.Mono}
+	}
 	for _, row := range q.rows {
 		if s.takeRow(row, q, back) {
-			sh = s.held(q.shelf)
+			if sh = s.held(q.shelf); isNew {
+				sh.ties = []*tie{back}
+			}
 			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.Link.Narrow() {
 				passesOn = true
 				s.passOn(row)
@@ -253,9 +265,12 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 		}
 	}
 	s.answers.sharing = s.answers.sharing || q.shelf == AnswersShelf && !s.stopping // The sender relies on this copy.
-	if q.flags&stops != 0 && len(sh.rows) > 0 && !s.stopping && s.Joined() {        // This node may have the last copy.
-		s.passOver(from.Peer)
+	if q.flags&(stops|orphans) != 0 && len(sh.rows) > 0 && !s.stopping && s.Joined() {
+		if q.flags&stops != 0 {
+			s.passOver(from.Peer)
+		}
 		s.elect(sh)
+		s.adopt(sh)
 	} else if passesOn && !s.Link.Strained() {
 		s.offer(sh)
 	}
@@ -410,7 +425,7 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 }
 
 // doubt marks the rows of the buckets in which a peer differs, to be offered. It may simply have more.
-// A node in haste sends those of the peer's empty buckets unasked.
+// Those of the peer's empty buckets go unasked, if they are recent or the node is in haste.
 func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64, haste bool) {
 	ours, _ := sh.digests(c)
 	covered := map[int]uint64{}
@@ -421,7 +436,7 @@ func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64, haste bool) {
 	}
 	for i := range sh.rows {
 		if e := &sh.rows[i]; covered[e.bucket()] != 0 && covered[e.bucket()] != t.covered[e.bucket()] && c.covers(e) {
-			if e.unsure |= t.bit; haste && theirs[e.bucket()] == 0 {
+			if e.unsure |= t.bit; theirs[e.bucket()] == 0 && (haste || e.End() > c.to-recent && e.Level != Answer) {
 				e.unsent |= t.bit
 			}
 		}
