@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"peerstat/internal/host/store"
 )
@@ -33,22 +34,58 @@ func (cfg Config) place() string {
 	return fmt.Sprintf("%q %v %v\n", cfg.Network, host, bind)
 }
 
-// takeFormerFolder gives the node's name to the folder of a stopped agent that had its place and its fleet, unless the node has one.
+// takeFormerFolder gives the node's name to the folder of the stopped agent that last had its place and its fleet.
+// An older folder of that name is set aside. One that is from another place stays, since the node may as well have changed its port.
 func (k *keeper) takeFormerFolder(ctx context.Context, named, place string, keys []string) {
-	if _, err := os.Stat(named); err == nil || place == "" {
+	if said := placeOf(named); place == "" || said != "" && said != place {
 		return
 	}
-	folders, _ := os.ReadDir(filepath.Dir(named)) // A first start has none.
-	for _, folder := range folders {
-		k.dir = filepath.Join(filepath.Dir(named), folder.Name())
-		if said, _ := os.ReadFile(filepath.Join(k.dir, placeName)); string(said) != place || !k.hasHistoryOf(rowsOwner(k.agent.cfg, keys)) || k.awaitFolder(ctx, 0) != nil {
+	var folders []string
+	entries, _ := os.ReadDir(filepath.Dir(named)) // A first start has none.
+	for _, entry := range entries {
+		folders = append(folders, filepath.Join(filepath.Dir(named), entry.Name()))
+	}
+	slices.SortStableFunc(folders, func(a, b string) int { return lastSaved(b).Compare(lastSaved(a)) })
+	for _, k.dir = range folders {
+		if k.dir == named && !lastSaved(named).IsZero() {
+			return
+		}
+		if k.dir == named || placeOf(k.dir) != place || !k.hasHistoryOf(rowsOwner(k.agent.cfg, keys)) || k.awaitFolder(ctx, 0) != nil {
 			continue
 		}
-		err := os.Rename(k.dir, named)
+		err := replaceFolder(named, k.dir)
 		k.release()
 		k.agent.set(err != nil, "state_unreadable", "this agent's folder cannot be given its new name: %v. Windows lack what only that has. Give it as --data-dir", err)
 		return
 	}
+}
+
+func placeOf(folder string) string {
+	said, _ := os.ReadFile(filepath.Join(folder, placeName))
+	return string(said)
+}
+
+// lastSaved returns when an agent last ran on a folder, or the zero time.
+func lastSaved(folder string) time.Time {
+	if state, err := os.Stat(filepath.Join(folder, store.FileName)); err == nil {
+		return state.ModTime()
+	}
+	return time.Time{}
+}
+
+// replaceFolder gives one folder the name of another. If that is there, it is kept under a name with the time.
+func replaceFolder(named, with string) error {
+	if _, err := os.Stat(named); err == nil {
+		release, err := store.Claim(named)
+		defer release()
+		if err != nil {
+			return err
+		}
+		if err := os.Rename(named, fmt.Sprintf("%s.until-%d", named, time.Now().Unix())); err != nil {
+			return err
+		}
+	}
+	return os.Rename(with, named)
 }
 
 func (k *keeper) hasHistoryOf(fleet store.Owner) bool {

@@ -12,4 +12,7 @@ Taking any free folder was rejected. Several agents may run on one host, and hos
 
 **Test.** `TestARenamedAgentKeepsItsDefaultFolder`.
 
+**A name that had a folder** lost a dated write in another test. The agent took that older folder, and left behind the one with its log. It now takes the folder that was last saved at its place, and sets the other aside.
+If the name's folder is from another place it stays, since a changed port looks the same. The test is `TestARenamedAgentKeepsItsFolderThoughItsNewNameHadOne`.
+
 **A tester then found** that an agent with another key took the folder too. It must now have the history of the agent's own fleet.
