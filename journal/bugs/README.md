@@ -32,6 +32,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [untaken-after-a-long-outage](untaken-after-a-long-outage.md) | After an outage of over a week, `leave` reported a loss that had not happened. It is open. |
 | [a-rule-over-epochs-that-had-gone](a-rule-over-epochs-that-had-gone.md) | A rule's rate was half the truth on a calm fleet. |
 | [a-backfilled-windows-rate](a-backfilled-windows-rate.md) | A backfilled day's rate was 198 a second for 0.58. |
+| [minutes-that-were-lived-again](minutes-that-were-lived-again.md) | Final minutes grew with no sign when all clocks went back. |
 | [final-on-both-sides-of-a-cut](final-on-both-sides-of-a-cut.md) | The sides of a cut gave different final figures. |
 | [a-label-that-lost-to-a-live-answer](a-label-that-lost-to-a-live-answer.md) | After a lost disk, a label lacked writes that had survived. It is open in part. |
 | [four-leads-on-windows](four-leads-on-windows.md) | A minute was final while a stopped node delivered, and others were late or stayed owed. |

@@ -67,6 +67,14 @@ func (s *EpochSet) Last() int64 {
 	return s.runs[len(s.runs)-1].last
 }
 
+// Between returns the set's epochs from first to last.
+func (s *EpochSet) Between(first, last int64) (part EpochSet) {
+	for _, r := range s.runs {
+		part.Add(max(r.first, first), min(r.last, last))
+	}
+	return part
+}
+
 // RemoveFrom removes the epochs from one on, and returns how many there were.
 func (s *EpochSet) RemoveFrom(first int64) (removed int) {
 	at := s.find(first)

@@ -19,8 +19,11 @@ const MaxNamed, maxAsked = 8, 32
 // for ForgetAfter, whatever it has heard since. Only a process on a lasting disk that has not stopped never ages out of that.
 // But no window waits for an epoch that the node has delivered, and that its clock has gone back to.
 func (n *Node) isAwaited() bool {
-	s := &n.standing
-	return n.calendar.open >= s.awaitedFrom && (s.wasCounted && !n.cfg.Ephemeral || n.now.Wall < s.awaitedUntil) || n.contacts.Alone()
+	s, open := &n.standing, n.calendar.open
+	if n.calendar.counts(open) && n.book.HasDelivered(open) {
+		return false
+	}
+	return open >= s.awaitedFrom && (s.wasCounted && !n.cfg.Ephemeral || n.now.Wall < s.awaitedUntil) || n.contacts.Alone()
 }
 
 // noteAwaited is told of each majority's total that has this process. The fleet may have shrunk since it stopped waiting for

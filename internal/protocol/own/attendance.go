@@ -102,6 +102,9 @@ func (b *Book) attend(epoch int64) (ids ident.Ranges, again bool) {
 	} else {
 		a.uncovered = earliest(a.uncovered, epoch)
 	}
+	if a.attendedAt == 0 || epoch != a.next {
+		b.saveDelivered(epoch)
+	}
 	a.accounted.Add(epoch, epoch)
 	a.next, a.sure, a.relives, a.attendedAt = epoch+1, true, again && ids != nil, b.host.Now.Mono
 	b.saveAttendance()
@@ -301,6 +304,7 @@ func (b *Book) recallAttendance(cfg Config) {
 	if !isOwn {
 		return
 	}
+	b.recallDelivered(next, cfg.Epochs)
 	next = cmp.Or(next, b.feeders.joinedIn) // A process that closed no epoch has left its own uncovered.
 	if b.feeders.crashed {
 		a.uncovered = max(a.accounted.Last()-1, next) // Pages that were rebuilt cover the node alone.

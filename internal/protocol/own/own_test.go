@@ -322,7 +322,7 @@ func TestTheLogIsTrimmedOnlyOnceItsRowsAreTaken(t *testing.T) {
 		h.write(count(1), own.Feeder{})
 		h.settle()
 	}
-	if entries, rows := h.files(".log"), h.files(".snapshot"); len(entries) > 0 || len(rows) != 10+3 {
+	if entries, rows := h.files(".log"), h.files(".snapshot"); len(entries) > 0 || len(rows) != 10+4 {
 		t.Fatalf("ten minutes that nobody took left %q and %q", entries, rows)
 	}
 	h.cut = false
@@ -330,7 +330,7 @@ func TestTheLogIsTrimmedOnlyOnceItsRowsAreTaken(t *testing.T) {
 	for range 20 {
 		h.settle()
 	}
-	if total, rows := h.total(), h.files(".snapshot"); total != 59 || len(rows) > 3+3 {
+	if total, rows := h.total(), h.files(".snapshot"); total != 59 || len(rows) > 3+4 {
 		t.Errorf("%d of 59 writes arrived, and the log still has %q", total, rows)
 	}
 }
