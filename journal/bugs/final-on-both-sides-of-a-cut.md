@@ -34,3 +34,50 @@ To hold `final` on each reader after it sees a heal would not do: the wrong read
 
 **What is left.** A node learns that it is cut off up to an epoch and a half late. In 1 of 27 cuts that began while a dated write was rising, the smaller side gave the older figure as final 10 s into the cut. `faults.TestAFinalMinuteDoesNotShrinkAsACutBegins` shows that, and no fix was tried.
 By reasoning, the marks end by time, so hosts that take longer to merge the sums could outlast them. e10c37fd sets no mark, and passes none on.
+
+## Two majorities
+
+**Found by** a tester, on five real agents. Three stopped cleanly and started inside a cut. For as long as it lasted one side gave a final 1, and the other a final 1,000.
+
+**Cause.** A majority leaves out stopped nodes, so the two that ran on were all of their fleet, and the three were three of five. New nodes do the same: in the simulator, two of five that gained three were a majority too.
+
+**Fix.** This is dynamic voting. A process is provisional until a quorum has counted it, and a voter from then until it stops cleanly. A crash keeps the vote. Totals count their provisional nodes, and a side is a quorum if its voters outnumber the absent nodes. A fleet that starts has no voters, and needs 90% of its nodes.
+
+| Other option | Why not |
+| --- | --- |
+| Count stopped nodes as absent while windows wait for them | Any scale-in by half would open eight days of windows. Ephemeral stops are not waited for, so they would still give two majorities. |
+| Readmit a node once it hears any node that ran on | It needs no count. But one such node among the restarted ones gives two majorities again. |
+| Let a tie pass if no node has stopped | Built. It spares a fleet of three with one dead node and one restart. But an even split with new nodes on both sides had two quorums, in 1 of 200 random schedules. |
+
+**Wrong guess.** We first left out the silent nodes that newcomers have relieved, as a majority does. Three new nodes then relieved two that were only cut off.
+
+**Tests.** `window_sides_test.go` in `lab/faults`.
+
+**Cost.** One count in a summary, for a process's first counted epoch. The two cases that no design can tell are in the [limits](../../docs/limits.md#what-no-design-can-tell).
+
+## A keeper that had been down
+
+**Found by** a check of real agents, once. Three seconds after a heal, a node gave a final window as it had stood 44 s before, when a keeper was killed. That keeper had started again at the heal. Its two counters disagreed for a lesser reason: with nodes written off, each series takes the larger of two views.
+
+**Cause.** A new process was taken to be on the side that its predecessor was on, so it served its old copy with no mark. The reader had passed over all the other keepers during the cut. The same course of events in the simulator showed that in 1 of 160 fleets.
+
+**Fix.** Any node that is not known to be with a quorum marks its sums, and so does a new process. The saved verdict is gone. It had been there to keep a restart from opening old minutes, which a reader now avoids by preferring an unmarked keeper among equals.
+Our first version still failed: the stale keeper gave its rows to a stand-in, and the first row of a key took no mark. Every row does now.
+
+## Marks that went round for ever
+
+**Found by** the same check. In a calm fleet with steady dated writes, 11 reads by `step` found a quiet minute not final, minutes after it was due. Single windows of it were final.
+
+**Cause.** A request had one flag for all its rows, and each taker marked them for another 20 s. So the marks of the fleet's start passed from row to row for as long as dated writes kept rows moving. A read by `step` has one flag for all its minutes.
+
+**Fix.** A request says how long its marks have left, so all end 40 s after any node was last apart.
+
+## What these three gain
+
+A throwaway test played 16 random cuts, crashes, stops, pauses and starts on 5 to 12 nodes at 10% loss. It dated writes to one old minute, and read that every 0.3 s. A schedule failed if a final read lacked a write that one had shown over 20 s before, outside the first 16 s of a cut.
+
+| | Before | After |
+| --- | --- | --- |
+| Schedules that failed | 4 of 200, all by two majorities | 0 of 1,200 |
+| Reads that were final | 53% | 54% |
+| Reads by `step` of a quiet minute that were not final, in three calm fleets | 101 of 466 | 0 of 466 |

@@ -23,7 +23,7 @@ None of these has a test yet.
 - A new region's first node was killed within 0.1 s of its first `saved` write. The minute was final at 0, and later had 1,000. The fleet had not heard of the node.
 - After all clocks stepped over six hours ahead, windows lacked earlier dated writes, and said `owed`.
 - Hours of a whole fleet's outage stayed owed when disks were replaced just after the restart.
-- With default folders, a rename onto a name that had one lost a dated write, once. A rename on the same folder loses seconds of OTLP growth, flagged.
+- A rename on the same folder loses seconds of OTLP growth, flagged.
 - A window lacked 450 of 41,250 dated writes 25 s after a backfill, on a loaded core. It was exact later, and its `final` was not recorded.
 - A minute stayed owed after power cuts that overlapped disk errors, and after eight days down.
 - Identical undated lines through three rotations gave 510 of 1,010, flagged. e10c37fd gave 700 to 810.
@@ -32,14 +32,10 @@ None of these has a test yet.
 
 **Repeated on real agents, and not mended:**
 
-- If most of a fleet stops cleanly and boots inside a cut, both sides call an old minute final, each with only its own dated writes. A majority leaves out stopped nodes. To count them would keep eight days of windows open after any large scale-in, and totals do not say which of them are still awaited.
-- If a whole fleet restarts with its clocks three minutes behind, final minutes grow while `amended` stays 0, and one stays owed. A site that does so inside a cut, back into the fleet's first minute, is counted twice there.
 - With 16 MiB of history and 13 MB of rows a minute, minutes are evicted before they settle, and never turn final.
 
 **Seen once, with the present rule for windows:**
 
-- At a7638ae7, six agents with no fault took dated writes all the time. Eleven reads found a minute not `final` over two minutes after its end and 70 s after its last dated write, with nothing owed. Those minutes turned final later.
-- Three seconds after a heal, a `final` window of an ephemeral fleet had a stale total, which disagreed with another counter. That may be a wrong figure.
 - A cut-off site that had paged, and restarted on a full disk, did not resolve the page. That was in both of two runs.
 - Under a CDN's load, ten minutes by region lacked one to four epochs, and said so, in each of three runs.
 - With restarts and replaced senders, four in five safe reads of OTLP metrics were refused. Nobody checked whether each had to be.

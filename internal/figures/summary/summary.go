@@ -56,6 +56,8 @@ type Head struct {
 	Strangers bool
 	// Awaiting counted nodes know of another process of their name, which may have writes of the epoch.
 	Awaiting int
+	// Provisional counted nodes are new, or back from a clean stop, so nodes beyond a cut may not expect them.
+	Provisional int
 	// Dated is set if any covered node has taken a write in the epoch that names its own time, and so is in no live answer.
 	Dated bool
 	// Clocks and Lots are those of the counted nodes. They end the encoding, so DecodeHead leaves them out.

@@ -82,7 +82,7 @@ func (n *Node) ownAbsence(epoch int64, counted int) roster.Cause {
 func (n *Node) isWithMost() bool {
 	for epoch := n.calendar.open - 1; epoch >= n.calendar.open-2; epoch-- {
 		t := n.answer(epoch).Total
-		if t != nil && n.members.IsMajority(t) && n.ownAbsence(epoch, t.Counted) != roster.Unheard {
+		if t != nil && n.isQuorum(t) && n.ownAbsence(epoch, t.Counted) != roster.Unheard {
 			return true
 		}
 		if t != nil && n.now.Wall > n.epochs.Close(epoch)+n.cfg.Epoch/2 {
@@ -90,13 +90,4 @@ func (n *Node) isWithMost() bool {
 		}
 	}
 	return false
-}
-
-// isApart is settle.Host's IsApart. A process that has just started or woken has had no chance of an answer, and is taken to be on the side that it was on.
-func (n *Node) isApart() bool {
-	open, isWithMost := n.calendar.open, n.isWithMost()
-	if isWithMost || open >= n.calendar.first && !n.attendance.of(open-1).paused && !n.attendance.of(open-2).paused {
-		n.standing.wasApart = !isWithMost
-	}
-	return n.standing.wasApart
 }

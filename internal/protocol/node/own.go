@@ -27,7 +27,6 @@ func (n *Node) startBook() {
 		Read: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) }, IsTooOld: func(key settle.Key) bool { return n.settlement.IsTooOld(key) },
 		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last },
 	})
-	n.standing.wasApart = n.book.WasApart()
 	if last := n.book.LastAttended(); n.epochs.At(n.now.Wall) < last {
 		n.standing.awaitedFrom = last + 1
 	}

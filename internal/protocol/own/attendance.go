@@ -58,11 +58,9 @@ type attendance struct {
 	// redo has next and uncovered as they were before the rows that may not be on any disk until redoUntil.
 	redo      struct{ next, uncovered int64 }
 	redoUntil time.Duration
-	// wasApart is set if the log ends with epochs for which the roster was out of date.
-	wasApart bool
-	hold     hold
-	absences []absence
-	saved    []byte
+	hold      hold
+	absences  []absence
+	saved     []byte
 }
 
 func (a *attendance) begin(epoch int64) {
@@ -276,7 +274,7 @@ func (b *Book) recallAttendance(cfg Config) {
 	isSaved := isOwn && r.Err() == nil && length == int64(cfg.Epochs.Length)
 	if isSaved {
 		a.vacant, a.waiting, a.hold.first = vacant, waiting, r.Varint() // e10c37fd saved no hold, which reads as zero.
-		a.absences, a.wasApart = readAbsences(r), uncovered != 0 && redo == 0
+		a.absences = readAbsences(r)
 	}
 	keys = slices.DeleteFunc(keys, func(k settle.Key) bool {
 		_, last := cfg.Epochs.OfMinutes(k.Start/60, 1)
@@ -323,9 +321,6 @@ func (b *Book) Uncovered() int64 { return b.attendance.uncovered }
 
 // LastAttended returns the latest epoch whose page covers the node's id.
 func (b *Book) LastAttended() int64 { return b.attendance.accounted.Last() }
-
-// WasApart reports whether the node's last process ended without a majority, or just after it had found one again.
-func (b *Book) WasApart() bool { return b.attendance.wasApart }
 
 // earliest returns the lower of two epochs, of which zero stands for none.
 func earliest(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }

@@ -403,12 +403,17 @@ func (r *Roster) Least(t *total.Total, earlier []total.Region) (least []total.Re
 
 // IsMajority reports whether a total shows over half of the nodes that it or this node expects, but for those that are stopped or relieved.
 func (r *Roster) IsMajority(t *total.Total) bool {
+	return total.Majority(t.Counted+t.Idle, r.MayBeRunning(t)-r.view(t).fleet.Relieved)
+}
+
+// MayBeRunning returns how many nodes a total or this node expects, but for those that are stopped.
+func (r *Roster) MayBeRunning(t *total.Total) int {
 	v := r.view(t)
-	running := v.total.Expected - v.fleet.Stopped - v.fleet.Relieved
+	running := v.total.Expected - v.fleet.Stopped
 	for _, more := range r.Least(t, nil) {
 		running += max(min(more.Expected, places(r.named(more.Name).Count))-total.RowIn(v.rows, more.Name).Expected, 0)
 	}
-	return total.Majority(t.Counted+t.Idle, running)
+	return running
 }
 
 // Raise takes each version of a total. A majority's census becomes the floors. Any other total only raises them to the nodes that it shows.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/klauspost/compress/snappy"
@@ -49,7 +50,9 @@ type request struct {
 	needed int
 	// offers are rows without their bodies.
 	offers []Row
-	check  check
+	// oneSidedFor is in whole seconds, and goes with the flag oneSided.
+	oneSidedFor time.Duration
+	check       check
 }
 
 // check is a digest of the keys and weights of some of a shelf's rows.
@@ -188,6 +191,9 @@ func (q *request) append(b []byte, from Source) []byte {
 	} else {
 		b = appendRows(appendRows(Source(q.shelf).Append(b), q.rows), q.offers)
 	}
+	if q.flags&oneSided != 0 {
+		b = wire.AppendInt(b, int(q.oneSidedFor/time.Second))
+	}
 	if c := &q.check; q.flags&checks != 0 {
 		b = binary.BigEndian.AppendUint16(b, q.named)
 		b = wire.AppendInt(appendSeconds(appendSeconds(b, c.to), c.to-c.from), len(c.scope))
@@ -229,6 +235,9 @@ func readRequest(r *wire.Reader, from Source) *request {
 		q.shelf = q.rows[0].Shelf()
 	} else {
 		q.shelf, q.rows, q.offers = readShelf(r), readRows(r, maxRows), readRows(r, maxOffers)
+	}
+	if q.flags&oneSided != 0 {
+		q.oneSidedFor = time.Duration(r.Int(int(mergesIn/time.Second))) * time.Second
 	}
 	if c := &q.check; q.flags&checks != 0 {
 		q.named, c.to = r.Uint16(), readSeconds(r)

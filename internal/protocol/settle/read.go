@@ -121,7 +121,7 @@ func (s *Service) read(q Query, stage Level, done func([]Row, error)) {
 		}
 		s.finish(r, nil, ErrUnreached)
 	})
-	if stage != local && !s.held(q.Shelf).isAgreed() {
+	if stage != local && (!s.held(q.Shelf).isAgreed() || s.readsOneSided(q)) {
 		s.search(r, q, stage)
 		return
 	}
@@ -174,8 +174,8 @@ func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 		sh := s.held(q.Shelf)
 		named, _ := s.choose(q.Shelf, q.Shelf.copies(), sh.known(), nil)
 		body := appendPeers(binary.AppendUvarint(s.replyHead(id), sh.weigh(q)), named)
-		if s.isAiling() {
-			body = wire.AppendBool(body, true)
+		if isOneSided := q.To > 0 && s.readsOneSided(q); isOneSided || s.isAiling() {
+			body = wire.AppendBool(wire.AppendBool(body, s.isAiling()), isOneSided)
 		}
 		s.replyNow(from.Peer, body)
 	case form != fetches || stage <= Block || stage > local:

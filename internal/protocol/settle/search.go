@@ -42,6 +42,13 @@ type candidate struct {
 	link.Peer
 	weight                uint64
 	replied, slow, failed bool
+	// oneSided is as in Row.
+	oneSided bool
+}
+
+// beats reports whether a candidate's rows are better to read than another's.
+func (c *candidate) beats(other *candidate) bool {
+	return c.weight > other.weight || c.weight == other.weight && c.replied && other.oneSided && !c.oneSided
 }
 
 func (s *Service) search(r *read, q Query, stage Level) {
@@ -137,7 +144,7 @@ func (s *Service) stepSearch(w *search) {
 	}
 	for _, c := range w.asked { // One that is no longer a keeper may have rows that the new ones have yet to get.
 		waiting = waiting || w.asksWidely() && !c.replied && !c.slow && !c.failed
-		if best != nil && !c.failed && c.weight > best.weight {
+		if best != nil && !c.failed && c.beats(best) {
 			best = c
 		}
 	}
@@ -213,7 +220,7 @@ func (s *Service) weigh(w *search, p link.Peer) {
 		q.From, q.To = w.query.From, w.query.To
 	}
 	if p == s.Link.Self() {
-		c.replied, c.weight = true, s.held(q.Shelf).weigh(q)
+		c.replied, c.weight, c.oneSided = true, s.held(q.Shelf).weigh(q), q.To > 0 && s.readsOneSided(q)
 		w.noteWeight(c)
 		return
 	}
@@ -226,6 +233,7 @@ func (s *Service) weigh(w *search, p link.Peer) {
 			if isAiling := r.Len() > 0 && r.Bool(); isFormer && r.flags&declines != 0 && !isAiling {
 				c.failed = true
 			}
+			c.oneSided = r.Len() > 0 && r.Bool()
 			w.noteWeight(c)
 		}
 		s.stepSearch(w)

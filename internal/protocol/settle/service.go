@@ -60,7 +60,7 @@ type Host struct {
 	Joined func() bool
 	// Outranked, if not nil, reports whether an older process of the node's name runs. Two keepers of one id would never compare their rows.
 	Outranked func() bool
-	// IsApart, if not nil, reports whether the node has run for an epoch, and is not with most of the fleet.
+	// IsApart, if not nil, reports whether the node is not known to be with most of the fleet.
 	IsApart func() bool
 	// Newest returns the wall time of the fleet's latest answer, or zero. Rows expire by it, and never by the bare clock.
 	Newest func() time.Duration
@@ -126,6 +126,9 @@ func New(h Host) *Service {
 	s.expiry.lateUntil, s.expiry.agedAt = h.Now.Mono+keepLateFor, h.Now.Mono
 	s.subtotals.held = map[Key]subtotal{}
 	s.scheduleBeat()
+	if h.IsApart != nil {
+		s.sides.allUntil = h.Now.Mono + followsIn
+	}
 	if !h.Store.IsListed() {
 		s.unreadable.unlistedTo = int64(h.Now.Wall / time.Second)
 	}
@@ -188,6 +191,7 @@ func (s *Service) Step() time.Duration {
 	}
 	if s.Now.Mono >= s.beatAt {
 		s.scheduleBeat()
+		s.noteSide()
 		if s.stopping || s.Joined() && (!s.yields() || s.Now.Mono >= s.ranAt+yieldingBeat) {
 			s.run()
 		}
@@ -206,7 +210,6 @@ func (s *Service) run() {
 	if s.ranAt = s.Now.Mono; s.Turn != nil {
 		s.Turn()
 	}
-	s.noteSide()
 	s.forgetPeers()
 	s.retryUnreadable()
 	s.listAgain()

@@ -9,10 +9,12 @@ import (
 // The sides of a cut add their own dated writes to the same minutes. Until their rows have met at the foot of the tree, a sum of the
 // smaller side's may be served or spread in place of one that the majority has called final. It covers every node, so it looks whole.
 // So such a node says that its sums are one-sided, and those who take them say so of these and of what they make from them.
+// A node that has been down or paused was a side by itself.
+//
+// A mark travels with the time that it has left. If each taker began that anew, steady dated writes would keep marks going round for ever.
 
 const (
 	// A node's sums are one-sided until followsIn after it was last apart, and those that have changed meanwhile until mergesIn.
-	// A sum of both sides also follows within followsIn on one that is given as one-sided.
 	followsIn, mergesIn = 4 * beat, 8 * beat
 )
 
@@ -34,8 +36,14 @@ func (s *Service) noteSide() {
 
 func (k Key) isSum() bool { return Process < k.Level && k.Level < Live }
 
-func (s *Service) isOneSided(row Row) bool {
-	return row.isSum() && s.Now.Mono < max(s.sides.allUntil, s.sides.until[row.Key])
+// oneSidedFor returns for how much longer any of some rows is one-sided.
+func (s *Service) oneSidedFor(rows []Row) (left time.Duration) {
+	for _, row := range rows {
+		if row.isSum() {
+			left = max(left, max(s.sides.allUntil, s.sides.until[row.Key])-s.Now.Mono)
+		}
+	}
+	return left
 }
 
 func (v *sides) mark(key Key, until time.Duration) {
@@ -52,10 +60,10 @@ func (s *Service) noteChange(key Key) {
 	}
 }
 
-// takeOneSided is told of such a sum before it is stored. One that is the first of its key displaces nothing.
-func (s *Service) takeOneSided(sh *shelf, row Row) {
-	if row.isSum() && sh.find(row.Key) != nil {
-		s.sides.mark(row.Key, s.Now.Mono+followsIn)
+// takeOneSided is told of a peer's row. Even the first of its key is marked, since a stand-in may have nothing else of that minute.
+func (s *Service) takeOneSided(row Row, left time.Duration) {
+	if left > 0 && row.isSum() {
+		s.sides.mark(row.Key, s.Now.Mono+left)
 	}
 }
 

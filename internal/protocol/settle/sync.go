@@ -170,7 +170,7 @@ func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 	}
 	q.needed, t.tried = len(q.rows), s.passing
 	q.rows = append(q.rows, spare[:min(len(spare), maxRows-len(q.rows))]...)
-	if slices.ContainsFunc(q.rows, s.isOneSided) {
+	if q.oneSidedFor = s.oneSidedFor(q.rows).Truncate(time.Second); q.oneSidedFor > 0 {
 		q.flags |= oneSided
 	}
 	isOrphan := func(row Row) bool { return sh.find(row.Key).isOrphan() }
@@ -303,9 +303,7 @@ func (s *Service) takeRow(row Row, q *request, back *tie) bool {
 	if !s.wants(sh, row) || s.stopping || isRival && s.rivals.bytes > maxRivalBytes {
 		return false
 	}
-	if q.flags&oneSided != 0 {
-		s.takeOneSided(sh, row)
-	}
+	s.takeOneSided(row, q.oneSidedFor)
 	s.admit(row, func(sh *shelf, e *entry) {
 		if e.entrusted = isEntrusted; !back.cut && e.weight == row.Weight {
 			e.unsent &^= back.bit

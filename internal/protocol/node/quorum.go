@@ -1,0 +1,20 @@
+package node
+
+import "peerstat/internal/figures/total"
+
+// Both sides of a cut can have a majority: one leaves out nodes that have stopped, and the other has them back, or has new ones.
+// So for final windows only voters count. A process is provisional until a quorum has counted it, and then a voter until it stops cleanly.
+
+// isQuorum reports whether a total's nodes are the one side that may call windows final: its voters outnumber the absent nodes.
+// A fleet that starts has no voters. It needs nearly all its nodes, and the stopped ones that windows wait for may be running too.
+func (n *Node) isQuorum(t *total.Total) bool {
+	present, running, stopped := t.Counted+t.Idle, n.members.MayBeRunning(t), n.members.StoppedBefore(t)
+	if t.Counted-t.Provisional > running-present {
+		return true
+	}
+	if t.Awaiting > 0 {
+		departed, _ := n.members.Departed(t)
+		stopped += departed
+	}
+	return total.NearlyAll(present, running+stopped)
+}
