@@ -35,6 +35,13 @@ Go starts parallel subtests after all parallel tests, so a long subtest begins l
 **Not tried.** Simulations at idle priority on every core would waste the least, but would share caches with agents that keep time. Go's cache of test results does not last between runs on a new machine.
 The profile of the simulations has no hot spot, so the next gain must come from smaller simulations.
 
-**`cmd/peerstat` has the agents' cores first.** Beside five other sequences, `TestLabelledSeriesAreReadOnAnyNode` failed in two runs of three, each time on a labelled answer that was short and said so.
+## Real agents take turns
+
+Six sequences of tests began on the agents' six cores within a minute, and saturated them. Two tests failed there by chance, so now only the upgrades run beside another package. The short fleets and Kubernetes have the cores that the tests of memory and the audit leave.
+
+`TestTheCollectorsDefaultBatchIsCounted` once counted 0 of 8,192. Twelve copies on two cores failed 4 times in 36, and on one core 12 of 12. The agent had epochs of 1 s, and had not added up so many series by the deadline.
+Its answer said `not converged`, and in all twelve a window had every point about 30 s later. The test now has the default epoch. It and three others also each linked the Collector on those cores.
+
+Beside five other sequences, `TestLabelledSeriesAreReadOnAnyNode` failed in two runs of three, each time on a labelled answer that was short and said so.
 It has 3,000 series in epochs of 1 s. With four of its fleets on two cores it failed 2 runs of 32, and ac96335f 4 of 32. With three fleets it failed 2 of 18, and ac96335f none. With four cores to itself it passed 10 of 10.
 Budgets for repair and reads that rise as epochs get shorter changed nothing.

@@ -61,10 +61,11 @@ func TestClientGolangsDefaultBucketsSayWhatTheyCannotDecide(t *testing.T) {
 	}
 }
 
+// The agent has its default epoch too. An epoch of 1 s is final before a busy host has added up so many series.
 func TestTheCollectorsDefaultBatchIsCounted(t *testing.T) {
 	t.Parallel()
 	const batch, attributes = 8192, 12
-	a := countedAgent(t)
+	a := countedAgent(t, "--epoch", "10s")
 	collector := startCollector(t, a.http, "proto", "")
 	points, now := make([]string, batch), time.Now()
 	for i := range points {

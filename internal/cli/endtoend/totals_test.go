@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -22,10 +23,14 @@ import (
 	"peerstat/internal/testtool"
 )
 
+// builds has a function for each program that a test has asked for, which builds it once.
+var builds sync.Map
+
 // build compiles a program in testdata. Each is a module of its own, with libraries that Peerstat does not need.
 func build(t *testing.T, name string) string {
-	path := filepath.Join(t.TempDir(), name)
-	if out, err := exec.Command("go", "build", "-C", filepath.Join("testdata", name), "-o", path).CombinedOutput(); err != nil {
+	path := filepath.Join(filepath.Dir(binary), name)
+	once, _ := builds.LoadOrStore(name, sync.OnceValues(exec.Command("go", "build", "-C", filepath.Join("testdata", name), "-o", path).CombinedOutput))
+	if out, err := once.(func() ([]byte, error))(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
 	return path
