@@ -38,6 +38,7 @@ The profile of the simulations has no hot spot, so the next gain must come from 
 ## Real agents take turns
 
 Six sequences of tests began on the agents' six cores within a minute, and saturated them. Two tests failed there by chance, so now only the upgrades run beside another package. The short fleets and Kubernetes have the cores that the tests of memory and the audit leave.
+With four packages on two cores, the demo's relay was up to 356 ms late and its test of a cut failed. So the packages that judge deadlines run one at a time.
 
 `TestTheCollectorsDefaultBatchIsCounted` once counted 0 of 8,192. Twelve copies on two cores failed 4 times in 36, and on one core 12 of 12. The agent had epochs of 1 s, and had not added up so many series by the deadline.
 Its answer said `not converged`, and in all twelve a window had every point about 30 s later. The test now has the default epoch. It and three others also each linked the Collector on those cores.
