@@ -73,6 +73,19 @@ func TestStateIsSavedAsSoonAsTheFleetShrinks(t *testing.T) {
 	}
 }
 
+func TestALargeFleetsChurnIsSavedOnceItAddsUp(t *testing.T) {
+	t.Parallel()
+	k := &keeper{outdated: make(chan struct{}, 1), expects: 200_000}
+	for nodes := 200_000; nodes <= 200_200; nodes += 50 {
+		if k.expect(nodes); len(k.outdated) > 0 {
+			t.Fatalf("it saves at %d nodes", nodes)
+		}
+	}
+	if k.expect(200_250); len(k.outdated) == 0 {
+		t.Error("it lets the saved size fall ever further behind")
+	}
+}
+
 func TestStateIsSavedAsSoonAsTheKeysChange(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
