@@ -14,9 +14,6 @@ import (
 	"peerstat/internal/protocol/wal"
 )
 
-// undecidedRetry is how often a write is tried while the node cannot say whether it would count.
-const undecidedRetry = 2 * time.Millisecond
-
 // A named write waits for logCheckWait at most, and is then told to come again.
 const logCheckWait, logCheckRetry = 2 * time.Second, 5 * time.Millisecond
 
@@ -172,32 +169,6 @@ func (a *Agent) awaitLogCheck() {
 		if a.drive(func(now clock.Time) { checking = a.node.ChecksLog(now) }); !checking {
 			return
 		}
-	}
-}
-
-// driveOnceDecided is drive, but just after a pause it waits while the node finds out whether it has been replaced.
-// A host that keeps stalling may never find out, so after decisionWait the write goes ahead, and is not counted.
-func (a *Agent) driveOnceDecided(call func(now clock.Time)) {
-	const decisionWait = 9 * time.Second // just under a client's usual timeout
-	until := time.Since(a.started) + decisionWait
-	for called := false; ; a.awaitDecision(until) {
-		a.drive(func(now clock.Time) {
-			if called = !a.node.Undecided(now) || now.Mono >= until; called {
-				call(now)
-			}
-		})
-		if called {
-			return
-		}
-	}
-}
-
-func (a *Agent) awaitDecision(until time.Duration) {
-	for undecided := true; undecided && time.Since(a.started) < until; {
-		time.Sleep(undecidedRetry)
-		a.mu.Lock()
-		undecided = a.node.StillUndecided() && !a.finished
-		a.mu.Unlock()
 	}
 }
 

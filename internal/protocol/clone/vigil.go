@@ -11,15 +11,25 @@ import (
 // longestListen is the longest that a new process waits for a namesake, and so the longest pause that can do no harm.
 const longestListen = time.Second
 
+// readingTakes is enough for a process that wakes to read its socket.
+const readingTakes = 100 * time.Millisecond
+
 // vigil is the care that a process takes when it wakes from a pause. Another of its name may have taken its place meanwhile, and
 // confirmed writes. The peers nearest to the name would know, and their warning comes with the acknowledgement of any message.
 type vigil struct {
-	// owed is set from the pause until there is cause to ask, and long if a replacement would not have waited the pause out.
-	owed, long bool
-	// until bounds the wait, since those peers may be down.
+	// owed is set from the pause until there is cause to ask. longest is the longest pause of that time.
+	owed    bool
+	longest time.Duration
+	// until is when a clone has had its time to answer after the last pause.
 	until time.Duration
 	asks  []*link.Transfer
+	// asksUntil bounds the wait for those, since the peers may be down. overtime is set once a pause has put it off.
+	asksUntil time.Duration
+	overtime  bool
 }
+
+// long reports whether a replacement would not have waited the pause out.
+func (v *vigil) long() bool { return v.longest > longestListen }
 
 // listensFor is how long a peer or a clone is given to answer, beyond its round trip.
 func (a *Arbiter) listensFor() time.Duration { return min(a.callGap(), longestListen) }
@@ -27,8 +37,15 @@ func (a *Arbiter) listensFor() time.Duration { return min(a.callGap(), longestLi
 // Woke takes the end of a pause, and asks the known clones afresh. The peers are asked only once their answer is needed.
 func (a *Arbiter) Woke(pause time.Duration) {
 	v := &a.vigil
-	v.owed, v.long = true, v.owed && v.long || pause > longestListen
+	if !v.owed {
+		v.longest = 0
+	}
+	v.owed, v.longest = true, max(v.longest, pause)
 	v.until = max(v.until, a.now.Mono+a.listensFor())
+	// Answers may be waiting in the socket. On a starved host every timer ends a pause, so they get time only once.
+	if len(v.asks) > 0 && !v.overtime && v.asksUntil < a.now.Mono+readingTakes {
+		v.asksUntil, v.overtime = a.now.Mono+readingTakes, true
+	}
 	for i := range a.others {
 		if o := &a.others[i]; o.running || o.awaitedUntil != 0 {
 			a.awaitClone(o)
@@ -38,9 +55,11 @@ func (a *Arbiter) Woke(pause time.Duration) {
 
 // owesAsking reports whether the process has woken and has yet to ask. On an overloaded host every process
 // keeps waking, and to ask each time would prolong the overload. So there it asks only after a long pause.
+// On a dense host each close is a short one. A replacement would have waited that out, and been heard since.
 func (a *Arbiter) owesAsking() bool {
 	v := &a.vigil
-	return v.owed && (v.long || !a.host.Link.KeepsPausing())
+	isPast := a.host.Link.Strained() && v.longest <= a.listensFor() && a.now.Mono >= v.until
+	return v.owed && (v.long() || !a.host.Link.KeepsPausing() && !isPast)
 }
 
 // MustAsk reports whether the process may confirm no write for the open epoch before AskBeforeTaking.
@@ -52,14 +71,23 @@ func (a *Arbiter) AskBeforeTaking(epoch int64) {
 	if !v.owed || !a.isUntaken(epoch) || a.stopping || len(v.asks) > 0 {
 		return
 	}
-	asks := a.owesAsking()
-	if v.owed = false; !asks {
-		return
+	if a.owesAsking() {
+		a.ask()
+	}
+	v.owed = false
+}
+
+// ask replaces any questions that are on their way.
+func (a *Arbiter) ask() {
+	v := &a.vigil
+	for _, old := range v.asks {
+		old.Cancel()
 	}
 	nearest := a.host.Contacts.Adopters()
 	for _, p := range nearest {
 		v.until = max(v.until, a.now.Mono+a.listensFor()+a.host.Link.RoundTrip(p))
 	}
+	v.owed, v.asks, v.asksUntil, v.overtime = false, nil, v.until, false
 	for _, p := range nearest {
 		v.asks = append(v.asks, a.host.Link.Deliver(p, link.KindCheck, nil, link.Steady, v.until))
 	}
@@ -74,10 +102,13 @@ func (a *Arbiter) awaitClone(o *clone) {
 // stepVigil ends the waits that are over, and returns when the next will be.
 // A process that has been away leaves its epochs to a clone that does not answer, since their link may be all that has failed.
 func (a *Arbiter) stepVigil() time.Duration {
-	next := clock.Never
-	a.vigil.asks = slices.DeleteFunc(a.vigil.asks, func(ask *link.Transfer) bool { return ask.Acked() || a.now.Mono >= a.vigil.until })
-	if len(a.vigil.asks) > 0 {
-		next = a.vigil.until
+	v, next := &a.vigil, clock.Never
+	if len(v.asks) > 0 && v.owed && v.long() && !a.stopping {
+		a.ask() // Any answer to those may be from before the pause.
+	}
+	v.asks = slices.DeleteFunc(v.asks, func(ask *link.Transfer) bool { return ask.Acked() || a.now.Mono >= v.asksUntil })
+	if len(v.asks) > 0 {
+		next = v.asksUntil
 	}
 	for i := range a.others {
 		switch o := &a.others[i]; {
