@@ -12,6 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
+	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/check"
@@ -256,4 +259,29 @@ func TestACrowdJoinsASmallFleet(t *testing.T) {
 	f.startAll(span(first, nodes), scenario.EmptyDisk)
 	f.want(5, span(first, nodes), nodes-5, nodes)
 	f.check()
+}
+
+// A stream does so for each epoch that ends with no answer.
+func TestACrowdAsksNoKeeperForTheEpochsOfItsStart(t *testing.T) {
+	t.Parallel()
+	reads := 0
+	tap := func(_ time.Duration, _ int, _ netip.AddrPort, payload []byte) {
+		link.Describe(payload, func(kind string, _ int) {
+			if kind == link.KindRead.String() {
+				reads++
+			}
+		})
+	}
+	f := startWith(t, plan(t, scenario.Options{Nodes: 250, Layout: scenario.Equal}), sim.Options{Unchecked: true, NoContacts: true, Cores: 1, Tap: tap})
+	f.until(f.Deadline(-1) + 10*ms)
+	replies, epoch := 0, f.Base()-1
+	for _, m := range f.all {
+		f.With(m, func(n *node.Node, now clock.Time) {
+			n.Read(now, node.Ask{Epoch: &epoch}, func(node.Result, error) { replies++ })
+		})
+	}
+	f.until(f.Close(1))
+	if reads > len(f.all) || replies != len(f.all) {
+		t.Errorf("the nodes sent %d reads, and %d got their reply", reads, replies)
+	}
 }

@@ -163,6 +163,11 @@ func windowResult(ask Ask, last Answer, f past.Figures) Result {
 // refillFor fetches the total of an epoch that ended before the node took part, and then reads it.
 func (n *Node) refillFor(r *read) {
 	r.refilled, n.striping.again = true, true
+	// Every stream asks for the epochs in flight at the start. If those have had no answer, a crowd would swamp the keepers for nothing.
+	if epoch := *r.ask.Epoch; n.contacts.IsInCrowd() && epoch < n.calendar.first && epoch >= n.epochs.FirstInFlight(n.now.Wall)-2 {
+		n.recall.After(0, func() { n.tryRead(r) })
+		return
+	}
 	n.archive.Refill(recall.Span{First: *r.ask.Epoch, Last: *r.ask.Epoch}, func() { n.tryRead(r) })
 }
 
