@@ -362,3 +362,23 @@ func TestAStarvedLinksBudgetGrowsWithWhatDependsOnIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASaturatedSeedPassesOverAJoinThatHasWaitedLong(t *testing.T) {
+	for _, c := range []struct {
+		late, waited time.Duration
+		welcomes     int
+	}{{time.Second, 4 * time.Second, 0}, {time.Second, 2 * time.Second, 1}, {0, 4 * time.Second, 1}} {
+		n := newNetwork(t, ipv4)
+		n.starve(c.late, 3)
+		n.fate = func(from, _ *end) []time.Duration {
+			if from == n.b {
+				return []time.Duration{c.waited}
+			}
+			return []time.Duration{ms}
+		}
+		n.b.Join(n.a.self.Addr, false)
+		if n.run(5 * time.Second); len(n.b.welcomes) != c.welcomes {
+			t.Errorf("%+v: it got %d", c, len(n.b.welcomes))
+		}
+	}
+}

@@ -28,6 +28,9 @@ type Welcome struct {
 // ReferralRoom is the most bytes of referrals in a Welcome. A Join is padded by as many, so that no reply is longer.
 const ReferralRoom = 200
 
+// A seed that is short of CPU passes over the joins that have waited for longestBacklog. Their replies would come too late to be taken, and hold up those of newer ones.
+const longestBacklog = 3 * time.Second
+
 // handshake is the body of a Hello and of its replies, so none is longer than the request.
 type handshake struct {
 	epoch   time.Duration // the sender's
@@ -139,6 +142,8 @@ func (e *Endpoint) receiveHandshake(source Addr, h header, frames *wire.Reader) 
 	case r.Err() != nil:
 		e.drop("malformed")
 		return
+	case kind == kindHello && m.flags&joins != 0 && e.Saturated() && e.now.Wall-h.from.Sent > longestBacklog:
+		e.drop("stale")
 	case kind == kindHello:
 		if m.referrals = nil; e.isFromPeer(h, m) {
 			m.referrals = e.refer(source, h, m, r.Len())
