@@ -14,6 +14,15 @@ type Page struct {
 	Roll   Roll
 }
 
+// BookOf returns the book of pages that are in any order, and may repeat a region. It reorders them.
+func BookOf(pages []Page) (b Book) {
+	slices.SortFunc(pages, func(a, b Page) int { return cmp.Compare(a.Region, b.Region) })
+	for _, page := range pages {
+		b.Add(page.Region, page.Roll)
+	}
+	return b
+}
+
 func (b Book) find(region uint32) (int, bool) {
 	return slices.BinarySearchFunc(b, region, func(p Page, region uint32) int { return cmp.Compare(p.Region, region) })
 }

@@ -81,16 +81,24 @@ func (r *round) namesFor(in roll.Book) (told []roll.Name) {
 
 // moreNamesFor returns the other names that go with an abridged total, which does not show whether they have changed:
 // those of the regions that the peer carries, or all for the root's deputy.
-func (r *round) moreNamesFor(t *tie, in roll.Book) names {
+func (r *round) moreNamesFor(t *tie, in roll.Book, confirmed map[uint32]bool) names {
 	known, told := r.total.names, names{byRegion: map[uint32]roll.Name{}}
-	if t.isMate() && len(r.ladder.parents) == 0 && known.all && !slices.Contains(slices.Collect(maps.Values(known.byRegion)), unnamed) {
-		return known
-	}
-	for _, page := range append(slices.Clip(t.offered), roll.Page{Region: t.ID.Region}) {
-		if name := known.of(page.Region); name != unnamed && in.Of(page.Region) == nil {
-			told.byRegion[page.Region] = name
+	tell := func(region uint32) {
+		if name := known.of(region); name != unnamed && !confirmed[region] && (told.all || in.Of(region) == nil) {
+			told.byRegion[region] = name
 		}
 	}
+	told.all = t.isMate() && len(r.ladder.parents) == 0 && known.all && !slices.Contains(slices.Collect(maps.Values(known.byRegion)), unnamed)
+	if told.all {
+		for region := range known.byRegion {
+			tell(region)
+		}
+		return told
+	}
+	for _, page := range t.offered {
+		tell(page.Region)
+	}
+	tell(t.ID.Region)
 	return told
 }
 
@@ -117,18 +125,46 @@ func (r *round) learnNames(digest uint64, n news) {
 	known.all = known.all || n.moreNames.all
 }
 
-// appendNames appends those of the pages that are in the total, and then any others with their regions.
+// inferEmptyRolls notes that an abridged total has no node of any other region, once the rolls that the node knows have all that it counts.
+func (r *round) inferEmptyRolls() {
+	known, counted, idle := &r.total.names, 0, 0
+	for _, p := range r.bag.piles {
+		counted, idle = counted+p.in.Counted(), idle+p.in.Idle()
+	}
+	if known.all || r.rank.lost || counted != r.total.counted || idle != r.total.idle {
+		return
+	}
+	for _, p := range r.bag.piles {
+		if len(p.in) > 0 {
+			known.byRegion[p.region] = known.of(p.region)
+		}
+	}
+	known.all = true
+	r.learning++
+}
+
+// The flags of the further names.
+const namesAreAll, namesAreConfirmed = 1, 2
+
+// appendNames appends those of the pages that are in the total, and then any others with their regions, and any confirmations.
 func (n news) appendNames(b []byte) []byte {
-	more := n.moreNames.byRegion
-	b = wire.AppendInt(b, len(n.names)<<1|min(len(more), 1))
+	more, flags := n.moreNames.byRegion, namesAreConfirmed*min(len(n.confirmations), 1)
+	if n.moreNames.all {
+		flags |= namesAreAll
+	}
+	b = wire.AppendInt(b, len(n.names)<<1|min(len(more)+flags, 1))
 	for _, name := range n.names {
 		b = name.Append(b)
 	}
-	if len(more) > 0 {
-		b = wire.AppendInt(wire.AppendBool(b, n.moreNames.all), len(more))
-		for _, region := range slices.Sorted(maps.Keys(more)) {
-			b = more[region].Append(binary.BigEndian.AppendUint32(b, region))
-		}
+	if len(more)+flags == 0 {
+		return b
+	}
+	b = wire.AppendInt(wire.AppendInt(b, flags), len(more))
+	for _, region := range slices.Sorted(maps.Keys(more)) {
+		b = more[region].Append(binary.BigEndian.AppendUint32(b, region))
+	}
+	if len(n.confirmations) > 0 {
+		b = appendConfirmations(b, n.confirmations)
 	}
 	return b
 }
@@ -138,11 +174,16 @@ func (n *news) readNames(in *wire.Reader) {
 	for range count >> 1 {
 		n.names = append(n.names, roll.ReadName(in))
 	}
-	if count&1 != 0 {
-		n.moreNames = names{map[uint32]roll.Name{}, in.Bool()}
-		for range in.Int(min(2*ident.MaxRegions, in.Len())) {
-			region := in.Uint32()
-			n.moreNames.byRegion[region] = roll.ReadName(in)
-		}
+	if count&1 == 0 {
+		return
+	}
+	flags := in.Int(namesAreAll | namesAreConfirmed)
+	n.moreNames = names{map[uint32]roll.Name{}, flags&namesAreAll != 0}
+	for range in.Int(min(2*ident.MaxRegions, in.Len())) {
+		region := in.Uint32()
+		n.moreNames.byRegion[region] = roll.ReadName(in)
+	}
+	if flags&namesAreConfirmed != 0 {
+		n.confirmations = readConfirmations(in)
 	}
 }
