@@ -60,7 +60,7 @@ func (sv *Service) Unabridge(t *total.Total, done func(*total.Total, error)) {
 		return
 	}
 	// No metric has the empty name, so the holder sends none.
-	sv.Fetch(Query{Total: t, Version: t.Fingerprint, Names: []string{""}}, func(pieces [][]byte, err error) {
+	sv.fetchRecord(Query{Total: t, Version: t.Fingerprint, Names: []string{""}}, func(pieces [][]byte, err error) {
 		if err != nil {
 			done(nil, err)
 		} else {

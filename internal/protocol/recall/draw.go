@@ -70,7 +70,7 @@ func sitesAmong(rows []total.Region, y key) []site {
 	for _, r := range rows {
 		if r.Counted > 0 {
 			region := ident.RegionOf(r.Name)
-			point := ident.ID{Region: region, Node: draw.Point(region)}
+			point := ident.ID{Region: region, Node: y.pointIn(region)}
 			regions = append(regions, drawn{site{point: point}, draw.PlaceOf(region, r.Expected), r.Counted})
 		}
 	}

@@ -68,8 +68,13 @@ type entrance struct {
 	cutOff bool
 }
 
-// Fetch calls done once with a record's pieces, which the caller must not change.
+// Fetch calls done once with a record's pieces, which the caller must not change. They have its zones' shares in place of references.
 func (sv *Service) Fetch(q Query, done func(pieces [][]byte, err error)) {
+	sv.fetchRecord(q, sv.withZones(q, done))
+}
+
+// fetchRecord is Fetch for one record as it is held.
+func (sv *Service) fetchRecord(q Query, done func(pieces [][]byte, err error)) {
 	if q.Labels != nil {
 		if whole := sv.lookUp(q.key().selecting(nil)); whole != nil {
 			sv.Coarsen(q, whole.pieces, done)
@@ -102,7 +107,7 @@ func (sv *Service) fetchAfter(tried []uint32, q Query, done func(pieces [][]byte
 	f := sv.fetching(y)
 	if f == nil && len(sv.fetches) < maxFetches {
 		f = &fetch{names: q.Names, service: sv, key: y, referrals: maxReferrals, started: sv.Now.Mono, proxies: proxies{tried: tried}}
-		f.plan(q.Total)
+		f.plan(q.Total, q.carrier)
 		if f.expectsProxies() {
 			f.entrances = nil // To try the sites in turn would use up the reader's time.
 		}
@@ -122,20 +127,23 @@ func (sv *Service) fetchAfter(tried []uint32, q Query, done func(pieces [][]byte
 	}
 }
 
-// plan lists the sites and their entrances. A lane's regions are at first only on its root, so that goes first for half an epoch.
-func (f *fetch) plan(t *total.Total) {
+// plan lists the sites and their entrances. A lane's regions are at first only on its root, and a zone's on its carrier, so that goes first for half an epoch.
+func (f *fetch) plan(t *total.Total, carrier link.Peer) {
 	sv, cutOff := f.service, f.service.cutOff()
 	f.sites = sv.sitesOf(t, f.key)
 	f.entrances = sv.entrances(f.sites, cutOff)
 	if sv.hasLostSite(f.sites) {
 		f.sites = append(f.sites, sv.furtherSites(f.sites, f.key)...)
 	}
+	at := len(f.entrances)
+	if sv.Now.Wall < sv.Epochs.Close(f.key.epoch)+sv.Epochs.Length/2 {
+		at = 0
+	}
+	if carrier != (link.Peer{}) {
+		f.entrances = slices.Insert(f.entrances, at, entrance{carrier, carrier.ID, slices.Contains(cutOff, carrier.ID.Region)})
+	}
 	if f.key.form == Regions {
 		root := []site{sv.rootSite(t, f.key)}
-		at := len(f.entrances)
-		if sv.Now.Wall < sv.Epochs.Close(f.key.epoch)+sv.Epochs.Length/2 {
-			at = 0
-		}
 		f.sites = append(f.sites, root...)
 		f.entrances = slices.Insert(f.entrances, at, sv.entrances(root, cutOff)...)
 	}

@@ -350,7 +350,7 @@ func (sv *Service) successors(r *record) []link.Peer {
 			holders = append(holders, p.Peer)
 		}
 	}
-	point := drawOf(r.key).Point(sv.Self.ID.Region)
+	point := r.pointIn(sv.Self.ID.Region)
 	home := sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), point, successorsAtHome)
 	return slices.Concat(holders, contactPeers(home), atMost(sv.nearestAbroad(), successorsAtHome))
 }

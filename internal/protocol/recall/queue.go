@@ -10,13 +10,14 @@ type Queue struct {
 	active  int
 }
 
-// Run starts a job now or when there is room, unless too many wait. A job calls done once.
-func (q *Queue) Run(job func(done func())) {
+// Run starts a job now or when there is room, and reports whether it will: too many may be waiting. A job calls done once.
+func (q *Queue) Run(job func(done func())) bool {
 	if q.active >= q.AtOnce {
-		if len(q.waiting) < maxQueued {
+		hasRoom := len(q.waiting) < maxQueued
+		if hasRoom {
 			q.waiting = append(q.waiting, job)
 		}
-		return
+		return hasRoom
 	}
 	q.active++
 	job(func() {
@@ -29,4 +30,5 @@ func (q *Queue) Run(job func(done func())) {
 		q.waiting = q.waiting[1:]
 		q.Run(next)
 	})
+	return true
 }

@@ -40,6 +40,8 @@ const (
 	Regions Form = iota
 	// Layers are a stripe's first total, followed by its revisions.
 	Layers
+	// Zone is the shares that an engine.ZoneRef among a headline's Regions stands for. Its version is that one's fingerprint.
+	Zone
 )
 
 // Query names a record.
@@ -56,6 +58,8 @@ type Query struct {
 	Labels []string
 	// Slow, if not nil, is called if the nearest holder does not have the record ready, for a caller who has another way.
 	Slow func()
+	// carrier is the node that had a zone's record first, if that is known.
+	carrier link.Peer
 }
 
 // key is a Query as peers name it.
@@ -89,7 +93,7 @@ func (y key) append(b []byte) []byte {
 }
 
 func readKey(r *wire.Reader) key {
-	return key{epoch: r.Varint(), lane: engine.Lane(r.Byte()), form: Form(r.Int(int(Layers))), version: r.Uint64()}
+	return key{epoch: r.Varint(), lane: engine.Lane(r.Byte()), form: Form(r.Int(int(Zone))), version: r.Uint64()}
 }
 
 func appendNames(b []byte, names []string) []byte {
@@ -110,7 +114,7 @@ func readNames(r *wire.Reader) []string {
 
 func (y key) finalTier() tier {
 	switch {
-	case y.form != Regions:
+	case y.form == Layers:
 		return stripeFigures
 	case y.lane != engine.Headline:
 		return stripeRegions
@@ -133,13 +137,25 @@ func (y key) matches(pieces [][]byte) bool {
 		if y.form == Regions && total.IsListing(piece) {
 			continue
 		}
+		if ref, found := engine.ZoneRefIn(piece); found && y.form == Regions && y.lane == engine.Headline {
+			fingerprint += ref.Fingerprint
+			continue
+		}
 		head, err := summary.DecodeHead(piece)
-		if err != nil || head.Epoch != y.epoch || head.Epochs > 0 || (head.Prefix == ident.Fleet) == (y.form == Regions) {
+		if err != nil || head.Epoch != y.epoch || head.Epochs > 0 || (head.Prefix == ident.Fleet) != (y.form == Layers) {
 			return false
 		}
 		fingerprint += head.Fingerprint
 	}
 	return fingerprint == y.version
+}
+
+// headOf returns a piece's head. That of a reference has only its count.
+func headOf(piece []byte) (summary.Head, error) {
+	if ref, found := engine.ZoneRefIn(piece); found {
+		return summary.Head{Counted: ref.Counted}, nil
+	}
+	return summary.DecodeHead(piece)
 }
 
 // record is the pieces that a key names.
@@ -173,7 +189,7 @@ func (r *record) lacksPartners() bool { return len(r.partners) < r.copies()-1 }
 // counted returns how many nodes a record of one epoch counts.
 func (r *record) counted() (nodes int) {
 	for _, piece := range r.pieces {
-		if head, err := summary.DecodeHead(piece); err == nil {
+		if head, err := headOf(piece); err == nil {
 			nodes += head.Counted
 		}
 	}
@@ -214,7 +230,7 @@ func cut(pieces [][]byte, names []string) [][]byte {
 	}
 	smaller := make([][]byte, len(pieces))
 	for i, piece := range pieces {
-		if smaller[i] = piece; total.IsListing(piece) {
+		if smaller[i] = piece; total.IsListing(piece) || isZoneRef(piece) {
 			continue
 		}
 		s, err := summary.Decode(piece)

@@ -89,6 +89,9 @@ func (sv *Service) needed(r *record) bool {
 // and those of small or very large fleets, are repaired all hour.
 func (sv *Service) repairable(r *record) bool {
 	age := sv.Epochs.At(sv.Now.Wall) - r.epoch
+	if r.form == Zone {
+		age *= mostZones // It is of no use without the others.
+	}
 	return sv.needed(r) || sv.Roster.Fleet() <= smallFleet || age*int64(r.size()) <= repairBytes*int64(max(sv.Roster.Fleet()/1000, 1))
 }
 

@@ -1,12 +1,10 @@
 package recall
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"peerstat/internal/base/ident"
-	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
@@ -34,6 +32,9 @@ type courier struct {
 // Rooted is engine.Host's.
 func (sv *Service) Rooted(b engine.Breakdown) {
 	r := &record{key: key{epoch: b.Epoch, lane: b.Lane, form: Regions, version: b.Fingerprint}, pieces: b.Shares}
+	if b.OfZone {
+		r.form = Zone
+	}
 	if len(r.pieces) > maxPieces || r.size() > maxRecordBytes {
 		return
 	}
@@ -89,7 +90,7 @@ func (sv *Service) Revised(onto *total.Total, fingerprint uint64, added [][]byte
 			return
 		}
 		sv.handing++
-		sv.Fetch(Query{Total: onto, Version: onto.Fingerprint}, func(earlier [][]byte, err error) {
+		sv.fetchRecord(Query{Total: onto, Version: onto.Fingerprint}, func(earlier [][]byte, err error) {
 			sv.handing--
 			if err == nil {
 				sv.Rooted(engine.Breakdown{Epoch: onto.Epoch, Fingerprint: fingerprint, Shares: byRegion(slices.Concat(earlier, added)), Made: true})
@@ -99,16 +100,6 @@ func (sv *Service) Revised(onto *total.Total, fingerprint uint64, added [][]byte
 		})
 	}
 	sv.After(0, try)
-}
-
-// byRegion sorts checked shares by region.
-func byRegion(shares [][]byte) [][]byte {
-	regionOf := func(share []byte) uint32 {
-		head, _ := summary.DecodeHead(share)
-		return head.Prefix.First().Region
-	}
-	slices.SortStableFunc(shares, func(a, b []byte) int { return cmp.Compare(regionOf(a), regionOf(b)) })
-	return shares
 }
 
 // heavyRegions is the bytes of regions that would hold up a stripe's layers.

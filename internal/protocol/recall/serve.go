@@ -164,5 +164,5 @@ func (m read) page(pieces [][]byte, sources []link.Peer, limit int) []byte {
 		n++
 	}
 	page := append(wire.AppendInt(wire.AppendInt(nil, len(pieces)), n), body...)
-	return appendPacked(wire.AppendBool(nil, false), page, m.form == Regions && len(page) > packAbove)
+	return appendPacked(wire.AppendBool(nil, false), page, m.form != Layers && len(page) > packAbove)
 }

@@ -96,7 +96,7 @@ func (s *store) sorted() []*record {
 // hold stores a record for the fleet.
 func (sv *Service) hold(y key, pieces [][]byte, sites []site) *record {
 	r := &record{key: y, pieces: pieces, sites: sites, tier: y.finalTier()}
-	if y.form == Regions && y.epoch > sv.ended {
+	if y.form != Layers && y.epoch > sv.ended {
 		r.tier = pending
 	}
 	r = sv.store.put(r)
@@ -176,7 +176,7 @@ func (sv *Service) settle(epoch int64, final Entry) {
 			sv.store.remove(r)
 		case r.tier == pending && y.epoch <= epoch:
 			sv.store.remove(r)
-			if y.epoch < epoch || final.Total == nil || !final.outdoes(r) {
+			if y.epoch < epoch || final.Total == nil || y.form == Zone || !final.outdoes(r) {
 				settled = append(settled, r)
 			}
 		}
@@ -185,6 +185,9 @@ func (sv *Service) settle(epoch int64, final Entry) {
 	for _, r := range settled {
 		r.tier, r.sources = r.finalTier(), nil
 		sv.store.put(r)
+		if r.epoch == epoch && final.Total != nil && r.form == Zone {
+			sv.settleZone(r, final.Total)
+		}
 		if r.epoch != epoch || final.Total == nil || !r.lacksPartners() {
 			continue
 		}

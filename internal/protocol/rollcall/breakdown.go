@@ -21,19 +21,22 @@ func (e *Engine) Parts(epoch int64, lane engine.Lane) (parts [][]byte) {
 	return parts
 }
 
-// summandsOnto returns the summands of the total that a recipe makes, or nil if another node made the one that it revises.
-func (c *recipe) summandsOnto(onto *version) map[uint32][]*part {
-	summands := map[uint32][]*part{}
+func countsNobody(p *part) bool { return p.head.Counted == 0 }
+
+// summandsOnto returns the summands and zone sums of the total that a recipe makes, or nil if another node made the one that it revises.
+func (c *recipe) summandsOnto(onto *version) (summands map[uint32][]*part, zoneSums []*part) {
+	summands = map[uint32][]*part{}
 	if onto != nil {
 		if onto.summands == nil {
-			return nil
+			return nil, nil
 		}
 		maps.Copy(summands, onto.summands)
+		zoneSums = onto.zoneSums
 	}
 	for _, s := range c.sums {
 		summands[s.pile.region] = append(slices.Clip(summands[s.pile.region]), s.result)
 	}
-	return summands
+	return summands, slices.DeleteFunc(slices.Concat(zoneSums, c.zones.sums), countsNobody)
 }
 
 // partsIn returns the parts of a pile that make up a total, and whether it has found them all.

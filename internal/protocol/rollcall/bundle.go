@@ -67,7 +67,7 @@ func (r *round) bundlesOf(t *tie) []*bundle {
 	switch {
 	case !r.total.isAbridged() || t.heard.flags&flagTeach != 0 && r.overdue():
 		return nil
-	case t.isMate() && len(r.ladder.parents) == 0 && t.familiar && t.restartedAt == 0 && r.isMaker():
+	case t.isMate() && len(r.ladder.parents) == 0 && r.isMaker():
 		return r.bag.bundles
 	}
 	return t.bundles

@@ -43,8 +43,9 @@ func (r *round) reviseHeadline(onto *version, c recipe, whole *summary.Summary, 
 		changed = onto.total.ChangedCounts(full)
 	}
 	idleBefore := map[string]int{}
-	for _, s := range c.sums {
-		idleBefore[s.pile.name] = s.pile.in.Idle()
+	for _, page := range c.added {
+		p := r.bag.pile(page.Region)
+		idleBefore[p.name] = p.in.Idle()
 	}
 	v, err := onto.revise(onto.total.AppendRevision(nil, encoded, onto.total.AbridgeShares(rows, idleBefore), changed...))
 	if err != nil {

@@ -140,10 +140,10 @@ func (r *round) gathering() bool {
 	return false
 }
 
-// passesOn reports whether a child's parts go up as they come. Those of another region are added
-// to no others on the way, so waiting for them would only leave the root's narrow link idle.
+// passesOn reports whether a child's parts go up as they come. Unless the fleet has zones, those of another region
+// are added to no others on the way, so waiting for them would only leave the root's narrow link idle.
 func (r *round) passesOn(child link.Peer) bool {
-	return r.tree.mayBeNarrow() && len(r.ladder.parents) > 0 && child.ID.Region != r.h.Self.ID.Region
+	return r.tree.mayBeNarrow() && len(r.ladder.parents) > 0 && child.ID.Region != r.h.Self.ID.Region && !r.tree.isWide()
 }
 
 // byLoad returns the ties. For a large total those that pass it on to the most regions and nodes come first.

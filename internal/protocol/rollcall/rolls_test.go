@@ -44,7 +44,7 @@ func TestNodesThatAreAskedForApartAreAddedToNoOthers(t *testing.T) {
 	tie.detour = true
 	tie.belief.holds.Add(p.region, roll.Of(2, 4, 6, 8, 10))
 	r.takeWanted(tie, roll.Book{{Region: p.region, Roll: roll.Of(2, 4, 6, 8)}})
-	asked, others, left := r.batches(tie, p)
+	asked, others, left := r.batches(tie, p, nil)
 	if !slices.Equal(rollOf(asked), roll.Of(2, 4, 6, 8)) || !slices.Equal(rollOf(others), roll.Of(12, 14, 16)) || len(left) > 0 {
 		t.Errorf("the batches are %v and %v, and leave %v", rollOf(asked), rollOf(others), left)
 	}
