@@ -62,10 +62,9 @@ func (b *bag) bundle(hash uint64) *bundle {
 }
 
 // bundlesOf returns those that a peer is taken to have: its own, or all if it is the root's deputy, which has the same children.
-// A peer that cannot read a confirmation asks who is in the total. Once the round is overdue, it is then told without any.
 func (r *round) bundlesOf(t *tie) []*bundle {
 	switch {
-	case !r.total.isAbridged() || t.heard.flags&flagTeach != 0 && r.overdue():
+	case !r.total.isAbridged():
 		return nil
 	case t.isMate() && len(r.ladder.parents) == 0 && r.isMaker():
 		return r.bag.bundles
@@ -73,16 +72,17 @@ func (r *round) bundlesOf(t *tie) []*bundle {
 	return t.bundles
 }
 
-// confirm returns the confirmations of a peer's bundles, and the regions that they speak for. It leaves out a
-// bundle that has none of the regions which the peer is to be told of.
-func (r *round) confirm(t *tie, isDue func(region uint32) bool) (all []confirmation, regions map[uint32]bool) {
+// confirm returns the confirmations of a peer's bundles, and the regions that need not be spelt out. Unless all are due, it leaves out
+// those that have no untold node. A peer that asks who is in the total may lack a bundle, so what it has offered is spelt out too.
+func (r *round) confirm(t *tie, allDue bool, untold roll.Book) (all []confirmation, regions map[uint32]bool) {
+	asks := t.heard.flags&flagTeach != 0
 	for _, b := range r.bundlesOf(t) {
 		c, due := confirmation{hash: b.hash}, false
 		for i, page := range b.rolls {
 			if r.total.names.of(page.Region) != b.names[i] {
 				c.except = append(c.except, i)
 			} else {
-				due = due || isDue(page.Region)
+				due = due || allDue || asks || len(untold.Of(page.Region)) > 0
 			}
 		}
 		if !due {
@@ -92,7 +92,8 @@ func (r *round) confirm(t *tie, isDue func(region uint32) bool) (all []confirmat
 			regions = map[uint32]bool{}
 		}
 		for i := range c.confirmed(b) {
-			regions[b.rolls[i].Region] = true
+			region := b.rolls[i].Region
+			regions[region] = !asks || len(t.offered.Of(region)) == 0
 		}
 	}
 	return all, regions
