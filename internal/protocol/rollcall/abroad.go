@@ -53,18 +53,12 @@ func (l *ladder) listAbroad() {
 	l.listedAbroad = true
 }
 
-// climbAbroad returns the parents on the last rung. The parts of very many regions go to the root alone, and not to its deputy too.
+// climbAbroad returns the parents on the last rung.
 func (l *ladder) climbAbroad(c *choice, width int) []*peer {
 	if !l.listedAbroad {
 		l.listAbroad()
 	}
-	parents := c.sift(l, l.want, width)
-	if len(parents) > 1 && l.isWide() && l.h.Roster.RegionCount() > mostForDeputy {
-		if _, isHub := l.sizeOfHub(parents[0].ID.Region); isHub {
-			return parents[:1]
-		}
-	}
-	return parents
+	return c.sift(l, l.want, width)
 }
 
 // isWide reports whether the fleet has too many regions for a node to know them all.

@@ -2,7 +2,9 @@ package rollcall
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
+	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
@@ -19,6 +21,9 @@ import (
 
 // leastSummed is the bytes of parts from which a zone sum saves the root more than its record in the breakdown costs.
 const leastSummed = 2 * link.MaxBody
+
+// askMatesBy is how long before it stops waiting for a child a carrier asks its mate, which allows for a retry.
+const askMatesBy = 60 * time.Millisecond
 
 // zone is what a zone sum has in place of a roll.
 type zone struct {
@@ -116,13 +121,49 @@ func (r *round) carriesZoneTo(t *tie) bool {
 	return isHub
 }
 
+// askMatesForAbsent asks a zone's other carrier for the nodes of the children that this one is about to stop waiting for. Loss would otherwise
+// leave each of the two sums with regions that the other lacks, and the root would have to ask for those apart, from across the world.
+func (r *round) askMatesForAbsent() {
+	if r.phase != waiting || !r.tree.isWide() || !slices.ContainsFunc(r.ties, r.carriesZoneTo) {
+		return
+	}
+	for _, child := range r.ties {
+		if child.sought || !r.isHeadAbroad(child) {
+			continue
+		}
+		if due, awaited := r.dueFrom(child); !awaited || !r.alarm.reached(due-r.wait(askMatesBy, 1)) {
+			continue
+		}
+		child.sought = true
+		for _, t := range r.ties {
+			for _, page := range child.usual {
+				if p := r.bag.pile(page.Region); p != nil && t.isMate() {
+					absent := page.Roll.Minus(p.held)
+					t.asked.Add(page.Region, absent)
+					t.wanted.Add(page.Region, absent)
+				}
+			}
+		}
+	}
+}
+
+// soughtBy returns the nodes of the parts that have any which a mate has asked for in that way.
+func (r *round) soughtBy(t *tie, p *pile) (nodes roll.Roll) {
+	absent := t.absent.Of(p.region)
+	if len(absent) == 0 {
+		return nil
+	}
+	parts, _ := p.cover(p.held)
+	return rollOf(slices.DeleteFunc(parts, func(o *part) bool { return o.roll.Common(absent) == 0 }))
+}
+
 // planZoneSum returns the parts that are to go to a peer as a new zone sum, if any, and adds their nodes to the cover.
 func (r *round) planZoneSum(t *tie, c *zoneCover) (plan zonePlan) {
 	if !r.carriesZoneTo(t) {
 		return zonePlan{}
 	}
 	size := 0
-	for _, p := range r.bag.piles {
+	for _, p := range r.carriedZone() {
 		_, parts, _ := r.batches(t, p, c.nodes[p.region])
 		if len(parts) == 0 {
 			continue
@@ -142,6 +183,23 @@ func (r *round) planZoneSum(t *tie, c *zoneCover) (plan zonePlan) {
 		c.add(page.id(), page.roll)
 	}
 	return plan
+}
+
+// carriedZone returns the piles of the zone that most are in, but for the node's own. A region that came here by a detour may be in
+// its own zone's sum too, and the other carrier may lack the node's own. One such page would make a whole sum useless to the root.
+func (r *round) carriedZone() (most []*pile) {
+	piles := slices.DeleteFunc(slices.Clone(r.bag.piles), func(p *pile) bool { return len(p.parts) == 0 || p.region == r.h.Self.ID.Region })
+	for depth := r.tree.groupDepth(); len(piles) > 0; {
+		n := 1
+		for n < len(piles) && bits.LeadingZeros32(piles[n].region^piles[0].region) >= depth {
+			n++
+		}
+		if n > len(most) {
+			most = piles[:n]
+		}
+		piles = piles[n:]
+	}
+	return most
 }
 
 // zonePlan is a zone sum in the making.
