@@ -84,6 +84,7 @@ type Options struct {
 	Day    Day           // [Ordinary]
 	Layout Layout        // [Uneven]
 	Sites  int           // [the layout's]
+	Areas  bool          // names sites by their city, as fra/17
 	Epoch  time.Duration // [10 s]
 	Warmup int64         // [3]; the processes sit out epoch 0
 	Epochs int64         // [5]
@@ -160,6 +161,9 @@ func New(o Options) (*Scenario, error) {
 	s.Clients = o.Clients
 	if err := s.lay(cmp.Or(o.Layout, Uneven), o.Nodes, o.Sites); err != nil {
 		return nil, err
+	}
+	if o.Areas {
+		s.nameByArea()
 	}
 	if err := s.setCPU(o.CPU, day); err != nil {
 		return nil, err

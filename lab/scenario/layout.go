@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"strings"
 )
 
 // Layout is a way to spread nodes over the world.
@@ -145,6 +146,14 @@ func (s *Scenario) scatter(n int) []place {
 		})
 	}
 	return places[:n]
+}
+
+// nameByArea renames the regions fra and fra17 to fra/1 and fra/17, which tells agents that they are near each other.
+func (s *Scenario) nameByArea() {
+	for i, name := range s.Regions {
+		city := strings.TrimRight(name, "0123456789")
+		s.Regions[i] = city + "/" + cmp.Or(name[len(city):], "1")
+	}
 }
 
 // kilometres returns the great-circle distance, by the haversine formula.

@@ -13,38 +13,53 @@ import (
 	"peerstat/internal/protocol/roster"
 )
 
-// This file is the tree over regions. Heads send to gateways in the root's region. A wide fleet has too many heads for one
-// region's hosts, so regions whose ids begin alike form a group, whose best region carries it to the root.
+// This file is the tree over regions. Heads send to gateways in the root's region. In a wide fleet, the regions
+// whose ids begin alike form a zone, and two carriers add each zone up for the root. See journal/zones.md.
 
-// listAbroad fills the last rung with the nodes of better regions, those of the node's group first.
+// route is a way from a head to the root. A head tries each only once those before it have failed, or all heads would probe the same few hubs.
+type route uint8
+
+const (
+	// nearRoot leads to carriers in the root's region, or in the zone's lead.
+	nearRoot route = iota
+	// viaZone leads to the zone's best nodes.
+	viaZone
+	// direct leads to the best regions that the node knows.
+	direct
+)
+
+// listAbroad fills the last rung with the nodes of better regions, route by route.
 func (l *ladder) listAbroad() {
 	type drawn struct {
 		candidate
-		outside int
-		place   lot.Place
+		place lot.Place
 	}
 	var better []drawn
-	self, draw, depth := l.h.Self.ID.Region, l.lot(), l.groupDepth()
-	home := l.placeOf(self)
+	self, draw, depth := l.h.Self.ID.Region, l.lot(), l.h.Roster.ZoneDepth()
+	roomy := l.roomyHubs()
 	for _, p := range l.known(l.h.Contacts.Far()) {
 		region := p.ID.Region
-		d := drawn{candidate{Peer: p, cluster: p.ID.Prefix(ident.RegionDepth), point: draw.Point(region)}, 1, l.placeOf(region)}
+		d := drawn{candidate{Peer: p, cluster: p.ID.Prefix(ident.RegionDepth), point: draw.Point(region), route: direct}, l.placeOf(region)}
 		switch _, isHub := l.sizeOfHub(region); {
-		case d.place.Compare(home) >= 0:
+		case l.isWorseRegion(region):
 			continue
+		case l.isLead(region):
+			d.route = nearRoot
 		case !l.isWide():
 			d.point = l.shape.GatewayPoint(draw, l.h.Roster.Sizes(), self, region)
+		case slices.Contains(roomy, region):
+			d.point, d.route = gatewayPoint(draw, region, roster.ZoneOf(self, depth)), nearRoot
 		case !isHub && depth > 0 && bits.LeadingZeros32(region^self) >= depth:
-			inGroup := uint32(math.MaxUint32) >> depth
-			d.cluster = ident.ID{Region: self&^inGroup | draw.RegionPoint()&inGroup}.Prefix(ident.RegionDepth)
-			d.outside, d.orNear = 0, true
+			inZone := uint32(math.MaxUint32) >> depth
+			d.cluster = ident.ID{Region: self&^inZone | draw.RegionPoint()&inZone}.Prefix(ident.RegionDepth)
+			d.route, d.orNear = viaZone, true
 		case l.isStarting():
 			d.cluster, d.orNear = ident.ID{Region: draw.RegionPoint()}.Prefix(ident.RegionDepth), true
 		}
 		better = append(better, d)
 	}
 	slices.SortStableFunc(better, func(a, b drawn) int {
-		return cmp.Or(cmp.Compare(a.outside, b.outside), a.place.Compare(b.place), nearer(a.point, a.Peer, b.Peer))
+		return cmp.Or(cmp.Compare(a.route, b.route), a.place.Compare(b.place), nearer(a.point, a.Peer, b.Peer))
 	})
 	top := len(l.rungs) - 1
 	for _, d := range better {
@@ -53,12 +68,71 @@ func (l *ladder) listAbroad() {
 	l.listedAbroad = true
 }
 
-// climbAbroad returns the parents on the last rung.
-func (l *ladder) climbAbroad(c *choice, width int) []*peer {
+// isLead reports whether a region carries the node's zone. A hub is better than any lead, and sends to none.
+func (l *ladder) isLead(region uint32) bool {
+	if l.lane != engine.Headline || !l.lead.IsSet || l.lead.Region != region {
+		return false
+	}
+	_, inHub := l.sizeOfHub(l.h.Self.ID.Region)
+	return !inHub
+}
+
+// isWorseRegion reports whether the node may have no parent in another region. A lead has them only in hubs, since any other region may send to it.
+func (l *ladder) isWorseRegion(region uint32) bool {
+	if _, isHub := l.sizeOfHub(region); l.lane == engine.Headline && l.lead.Leading && !isHub {
+		return true
+	}
+	return !l.isLead(region) && l.placeOf(region).Compare(l.placeOf(l.h.Self.ID.Region)) >= 0
+}
+
+// roomyHubs returns the hubs that can carry every zone of the headline, as far as no smaller hub is better.
+func (l *ladder) roomyHubs() (roomy []uint32) {
+	if !l.isWide() || l.lane != engine.Headline {
+		return nil
+	}
+	hubs := slices.SortedFunc(slices.Values(l.h.Roster.Sizes()), func(a, b roster.Sized) int { return l.placeOf(a.ID).Compare(l.placeOf(b.ID)) })
+	for _, hub := range hubs {
+		if size, _ := l.sizeOfHub(hub.ID); !l.h.Roster.CanCarryZones(size) {
+			break
+		}
+		roomy = append(roomy, hub.ID)
+	}
+	return roomy
+}
+
+// climbAbroad finds the parents on the last rung. The better nodes of the region are those that the climb has passed.
+// A node with too few better ones in its whole zone carries the zone, and has those for mates.
+func (l *ladder) climbAbroad(c *choice, better []*peer, width int) {
 	if !l.listedAbroad {
 		l.listAbroad()
 	}
-	return c.sift(l, l.want, width)
+	unsure := len(c.unsure)
+	if c.parents = c.sift(l, l.route(nearRoot), l.want, width); len(c.parents) > 0 || len(c.unsure) > unsure {
+		return
+	}
+	inZone := c.sift(l, l.route(viaZone), l.want, width)
+	if len(inZone) > 0 && len(inZone)+len(better) >= l.want {
+		c.parents = slices.Concat(inZone, better)[:l.want]
+		c.mates = slices.DeleteFunc(c.mates, func(p *peer) bool { return slices.Contains(c.parents, p) })
+		return
+	}
+	if len(c.unsure) == unsure {
+		c.parents = c.sift(l, l.route(direct), l.want, width)
+	}
+	if len(c.parents) == 0 {
+		c.parents = inZone
+	} else {
+		c.mates = append(c.mates, inZone...)
+	}
+}
+
+// route returns the candidates abroad that are on one route.
+func (l *ladder) route(r route) []candidate {
+	abroad := l.rungs[len(l.rungs)-1]
+	byRoute := func(c candidate, r route) int { return cmp.Compare(c.route, r) }
+	from, _ := slices.BinarySearchFunc(abroad, r, byRoute)
+	to, _ := slices.BinarySearchFunc(abroad, r+1, byRoute)
+	return abroad[from:to]
 }
 
 // isWide reports whether the fleet has too many regions for a node to know them all.
@@ -107,18 +181,9 @@ func (Shape) GatewayPoint(draw lot.Tree, regions []roster.Sized, from, to uint32
 			place++
 		}
 	}
-	return ^draw.Point(to) ^ bits.Reverse64(uint64(place%groups))
+	return gatewayPoint(draw, to, place%groups)
 }
 
-// groupDepth returns how many leading id bits the regions of a group share, or 0 if the fleet has no groups.
-// Among thousands of regions, a group has about as many as the root has groups.
-func (t *tree) groupDepth() int {
-	regions := t.h.Roster.RegionCount()
-	switch {
-	case !t.isWide():
-		return 0
-	case regions == 0:
-		return startingDepth
-	}
-	return depthFor(regions, max(regionsPerGroup, int(math.Sqrt(float64(regions)))))
+func gatewayPoint(draw lot.Tree, region uint32, group int) uint64 {
+	return ^draw.Point(region) ^ bits.Reverse64(uint64(group))
 }

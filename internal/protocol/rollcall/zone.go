@@ -114,7 +114,7 @@ func (r *round) zoneSumsFor(t *tie) (c zoneCover) {
 
 // carriesZoneTo reports whether a peer is a parent in a hub. Any other would pass the sum on beside other regions, and could add up none of them.
 func (r *round) carriesZoneTo(t *tie) bool {
-	if r.lane != engine.Headline || !r.tree.isWide() || !t.isParent() || t.ID.Region == r.h.Self.ID.Region || r.floods(t) {
+	if r.lane != engine.Headline || !r.tree.isWide() || !t.isParent() || t.ID.Region == r.h.Self.ID.Region && !r.ladder.gateway || r.floods(t) {
 		return false
 	}
 	_, isHub := r.tree.sizeOfHub(t.ID.Region)
@@ -189,7 +189,7 @@ func (r *round) planZoneSum(t *tie, c *zoneCover) (plan zonePlan) {
 // its own zone's sum too, and the other carrier may lack the node's own. One such page would make a whole sum useless to the root.
 func (r *round) carriedZone() (most []*pile) {
 	piles := slices.DeleteFunc(slices.Clone(r.bag.piles), func(p *pile) bool { return len(p.parts) == 0 || p.region == r.h.Self.ID.Region })
-	for depth := r.tree.groupDepth(); len(piles) > 0; {
+	for depth := r.h.Roster.ZoneDepth(); len(piles) > 0; {
 		n := 1
 		for n < len(piles) && bits.LeadingZeros32(piles[n].region^piles[0].region) >= depth {
 			n++

@@ -85,6 +85,7 @@ func (r *Roster) Made(sent, full *total.Total) {
 	if !full.HasRest() {
 		return
 	}
+	r.appointLeads(sent, full)
 	o, rows := r.round(sent.Epoch), full.Regions()
 	made := lines{digest: uint32(sent.Digest)}
 	for _, c := range full.Census()[1:] {

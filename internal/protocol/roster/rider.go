@@ -17,7 +17,7 @@ import (
 // A rider ends each of the headline's offers and totals. So news goes up to the top of its block and down
 // to all of it in one epoch, and in no datagram of its own.
 //
-//	flags   digest of the floors   digest of the blocks   reports   entries by block   floors   lines   strays
+//	flags   digest of the floors   digest of the blocks   reports   entries by block   floors   lines   strays   leads
 const (
 	hasFloorsDigest = 1 << iota
 	hasBlocksDigest
@@ -30,6 +30,7 @@ const (
 	// An offer may end with a sample of strays, and a total with their count.
 	hasStrays
 	hasStrayCount
+	hasLeads
 	// maxRiding bounds the bytes of entries, which must not hold a total up. Digests then show that there are more.
 	maxRiding = 3000
 )
@@ -113,6 +114,10 @@ func (r *Roster) AppendTotal(b []byte, to ident.ID, epoch int64, revises, sameCh
 	}
 	if s := &r.round(epoch).strays; s.count > 0 {
 		flags, fields = flags|hasStrayCount, wire.AppendInt(wire.AppendInt(slices.Clip(fields), s.count), s.present)
+	}
+	if !revises {
+		leads := r.leadsFor(r.round(epoch), to, sameChildren)
+		flags, fields = flags|hasLeads*oneIf(leads != nil), append(slices.Clip(fields), leads...)
 	}
 	if flags == 0 {
 		return b
@@ -217,6 +222,9 @@ func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
 		if count, present := in.Int(math.MaxInt32), in.Int(summary.MaxNodes); in.Err() == nil {
 			o.strays.note(count, present)
 		}
+	}
+	if flags&hasLeads != 0 {
+		r.takeLeads(epoch, in)
 	}
 }
 

@@ -8,7 +8,7 @@
 //   - Rolls say who is up. Other news rides on the engine's offers and totals (rider.go), and digests show what that has missed (exchange.go).
 //   - Offers take each block's tally to the maker, which puts a census into the total (census.go). No key goes further than its block.
 //   - Every node keeps the last census as floors (floor.go, sync.go). A count falls only by a copy that has had that many names.
-//   - In a fleet of many regions it keeps those of only a few, and one for the fleet (wide.go, line.go).
+//   - In a fleet of many regions it keeps those of only a few, and one for the fleet (wide.go, line.go). Totals then also say who carries its zone (zones.go).
 //   - Lists of nodes are fetched from the blocks (query.go).
 //
 // Like the node that drives it, a Roster is a pure state machine, and is not safe for concurrent use.
@@ -83,6 +83,7 @@ type Roster struct {
 	isPlaced bool
 	span     span
 	spanned  int64
+	leads    leads
 
 	floorSync floorSync
 	exchanges exchanges
@@ -446,6 +447,9 @@ func (r *Roster) keepContacts() {
 	hubs := slices.Clone(r.sideHubs)
 	for _, s := range r.sizes[:min(len(r.sizes), total.AllListed)] {
 		hubs = append(hubs, s.ID)
+	}
+	if lead := r.Lead(); lead.IsSet {
+		hubs = append(hubs, lead.Region)
 	}
 	r.host.Contacts.Keep(r.IsWide(), hubs, r.ring)
 }
