@@ -21,6 +21,7 @@ const Default = "default"
 var registry = map[string]engine.Factory{
 	Default:       rollcall.New,
 	"whole-rolls": rollcall.Shape{Parents: rollcall.Default.Parents, Cell: rollcall.Default.Cell, Stride: rollcall.Default.Stride, WholeRolls: true}.New,
+	"always-sums": rollcall.Shape{Parents: rollcall.Default.Parents, Cell: rollcall.Default.Cell, Stride: rollcall.Default.Stride, AlwaysSums: true}.New,
 	"everylevel":  everylevel.New,
 	"flow":        flow.New,
 	"flow-bisect": flow.NewBisecting,

@@ -1,6 +1,7 @@
 package summary_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -72,6 +73,46 @@ func TestSumTakesExactlyDisjointShares(t *testing.T) {
 	}
 	if taken < 100 {
 		t.Errorf("only %d valid sums of three or more shares were tried", taken)
+	}
+}
+
+func TestASumOfRegionsIsAddedOnlyIfEveryRollIsApartAndFits(t *testing.T) {
+	of := func(region uint32, keys ...roll.Key) summary.Share {
+		head := summary.Head{Epoch: epoch, Prefix: ident.ID{Region: region}.Prefix(ident.RegionDepth), Counted: len(keys)}
+		return summary.Share{Roll: keys, Summary: &summary.Summary{Head: head}}
+	}
+	zone := summary.Adder{Epoch: epoch, Into: ident.Fleet}
+	if err := errors.Join(zone.Add(of(7, 2, 4)), zone.Add(of(5, 2))); err != nil {
+		t.Fatal(err)
+	}
+	sum, err := zone.Subtotal()
+	if err != nil {
+		t.Fatal(err)
+	}
+	rolls := roll.Book{{Region: 5, Roll: roll.Of(2)}, {Region: 7, Roll: roll.Of(2, 4)}}
+	for name, c := range map[string]struct {
+		rolls roll.Book
+		other summary.Share
+		sound bool
+	}{
+		"other nodes of its regions": {rolls, of(7, 6), true},
+		"a node of its first region": {rolls, of(5, 2), false},
+		"a node of its last region":  {rolls, of(7, 4, 6), false},
+		"a roll too few":             {rolls[:1], of(7, 2), false},
+		"another first region":       {roll.Book{{Region: 4, Roll: roll.Of(2)}, rolls[1]}, of(5, 2), false},
+	} {
+		sumFirst, sumLast := summary.Adder{Epoch: epoch, Into: ident.Fleet}, summary.Adder{Epoch: epoch, Into: ident.Fleet}
+		for _, err := range []error{
+			errors.Join(sumFirst.AddRegions(c.rolls, sum), sumFirst.Add(c.other)),
+			errors.Join(sumLast.Add(c.other), sumLast.AddRegions(c.rolls, sum)),
+		} {
+			if (err == nil) != c.sound {
+				t.Errorf("%s: error %v", name, err)
+			}
+		}
+	}
+	if err := (&summary.Adder{Epoch: epoch, Into: sum.Prefix}).AddRegions(rolls, sum); err == nil {
+		t.Error("two regions were added into the first")
 	}
 }
 

@@ -44,6 +44,10 @@ type fleet struct {
 	rng       *rand.Rand
 	now       clock.Time
 	processes []*process
+	shape     Shape
+	regionOf  func(index int) string
+	// zones are the shares of each zone sum, by its fingerprint.
+	zones map[uint64][][]byte
 	// events are what happens at each tick.
 	events map[time.Duration][]func()
 	// delays returns the delay of each copy of a datagram.
@@ -92,7 +96,12 @@ func regionOf(index int) string { return []string{"fra", "fra", "sin", "fra", "s
 func idOf(index int) ident.ID   { return ident.Of(regionOf(index), fmt.Sprint("edge-", index)) }
 
 func newFleet(t testing.TB, seed uint64, nodes int) *fleet {
+	return newFleetIn(t, seed, nodes, regionOf, Default)
+}
+
+func newFleetIn(t testing.TB, seed uint64, nodes int, regionOf func(index int) string, shape Shape) *fleet {
 	f := &fleet{
+		shape: shape, regionOf: regionOf, zones: map[uint64][][]byte{},
 		t: t, rng: rand.New(rand.NewPCG(seed, 1)), now: clock.Time{Wall: testEpochs.Open(firstEpoch)},
 		events: map[time.Duration][]func(){}, layers: map[uint64][]byte{},
 		delays: func(_, _ *process) []time.Duration { return []time.Duration{tick} },
@@ -108,9 +117,9 @@ func (f *fleet) start(index, address int) *process {
 	p := &process{f: f, index: index, counted: firstEpoch, answers: map[answerKey]uint32{}}
 	p.begun = max(testEpochs.At(f.now.Wall-testEpochs.Deadline(0)), firstEpoch-1)
 	p.closed = p.begun
-	self := link.Peer{ID: idOf(index), Addr: link.AddrOf(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(address)}), 7479))}
+	self := link.Peer{ID: ident.Of(f.regionOf(index), fmt.Sprint("edge-", index)), Addr: link.AddrOf(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(address)}), 7479))}
 	h := &engine.Host{
-		Self: self, Boot: f.rng.Uint32(), Region: regionOf(index), Epochs: testEpochs, Now: &f.now, Rand: f.rng,
+		Self: self, Boot: f.rng.Uint32(), Region: f.regionOf(index), Epochs: testEpochs, Now: &f.now, Rand: f.rng,
 		Contacts: member.NewTable(self.ID, &f.now, f.rng), Established: func() summary.Names { return summary.Names{} },
 		Publish: p.published, Included: p.included, Outlined: p.outlined, Revised: func(*total.Total, uint64, [][]byte) {}, Rooted: p.rooted, Offload: p.offload,
 		Layered: func(l engine.Layer) { f.layers[l.Digest] = l.Encoded },
@@ -121,7 +130,7 @@ func (f *fleet) start(index, address int) *process {
 	for _, t := range f.totals {
 		h.Roster.Raise(t)
 	}
-	p.Engine = Default.New(h).(*Engine)
+	p.Engine = f.shape.New(h).(*Engine)
 	for _, other := range f.processes {
 		h.Contacts.Heard(other.h.Self)
 		other.h.Contacts.Heard(self)
@@ -275,8 +284,8 @@ func (p *process) published(t *total.Total) {
 		started |= 1 << other.index
 	}
 	for i := range 32 {
-		counted[regionOf(i)] += int(nodes >> i & 1)
-		up[regionOf(i)] += int(started >> i & 1)
+		counted[p.f.regionOf(i)] += int(nodes >> i & 1)
+		up[p.f.regionOf(i)] += int(started >> i & 1)
 	}
 	idle := 0
 	for _, row := range t.Regions() {
@@ -304,8 +313,20 @@ func (p *process) outlined(o engine.Outline) {
 }
 
 func (p *process) rooted(b engine.Breakdown) {
+	if b.OfZone {
+		p.f.zones[b.Fingerprint] = b.Shares
+		return
+	}
+	var shares [][]byte
+	for _, piece := range b.Shares {
+		if ref, found := engine.ZoneRefIn(piece); found {
+			shares = append(shares, p.f.zones[ref.Fingerprint]...)
+		} else {
+			shares = append(shares, piece)
+		}
+	}
 	want := p.answers[answerKey{b.Epoch, b.Lane}]
-	got := p.nodesIn(b.Epoch, bits.OnesCount32(want), b.Fingerprint, p.f.decode(b.Shares...)...)
+	got := p.nodesIn(b.Epoch, bits.OnesCount32(want), b.Fingerprint, p.f.decode(shares...)...)
 	p.demand(got == want, "the shares have nodes %b, and the total %b", got, want)
 }
 

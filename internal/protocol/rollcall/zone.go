@@ -19,8 +19,8 @@ import (
 // a page for each region that has its roll. It is never split, and is added only into a total. Wherever only some of its nodes are
 // wanted, those are asked for apart, as those of any part are. No rule rests on which regions a zone has, or on who carries it.
 
-// leastSummed is the bytes of parts from which a zone sum saves the root more than its record in the breakdown costs.
-const leastSummed = 2 * link.MaxBody
+// leastSummed is the bytes of parts that take a root about as long to get as zone sums lose where they overlap.
+const leastSummed = 1 << 20
 
 // askMatesBy is how long before it stops waiting for a child a carrier asks its mate, which allows for a retry.
 const askMatesBy = 60 * time.Millisecond
@@ -114,11 +114,11 @@ func (r *round) zoneSumsFor(t *tie) (c zoneCover) {
 
 // carriesZoneTo reports whether a peer is a parent in a hub. Any other would pass the sum on beside other regions, and could add up none of them.
 func (r *round) carriesZoneTo(t *tie) bool {
-	if r.lane != engine.Headline || !r.tree.isWide() || !t.isParent() || t.ID.Region == r.h.Self.ID.Region && !r.ladder.gateway || r.floods(t) {
+	if r.lane != engine.Headline || !t.isParent() || !r.tree.isWide() && !r.tree.shape.AlwaysSums || r.floods(t) {
 		return false
 	}
 	_, isHub := r.tree.sizeOfHub(t.ID.Region)
-	return isHub
+	return !r.tree.isWide() || isHub && (t.ID.Region != r.h.Self.ID.Region || r.ladder.gateway)
 }
 
 // askMatesForAbsent asks a zone's other carrier for the nodes of the children that this one is about to stop waiting for. Loss would otherwise
@@ -176,13 +176,21 @@ func (r *round) planZoneSum(t *tie, c *zoneCover) (plan zonePlan) {
 		}
 		plan.parts, plan.pages = append(plan.parts, parts...), append(plan.pages, offered{p.name, page})
 	}
-	if len(plan.pages) < leastBundled || size < leastSummed || r.offering.count > 0 && areFew(plan.parts) {
+	if !r.paysToSum(plan, size) {
 		return zonePlan{}
 	}
 	for _, page := range plan.pages {
 		c.add(page.id(), page.roll)
 	}
 	return plan
+}
+
+// paysToSum reports whether a plan's parts, which have some size, would hold the root up if every zone sent as much.
+func (r *round) paysToSum(plan zonePlan, size int) bool {
+	if len(plan.pages) < leastBundled || r.offering.count > 0 && areFew(plan.parts) {
+		return false
+	}
+	return r.tree.shape.AlwaysSums || r.ladder.want*size<<r.h.Roster.ZoneDepth() >= leastSummed
 }
 
 // carriedZone returns the piles of the zone that most are in, but for the node's own. A region that came here by a detour may be in
