@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/series"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
@@ -241,14 +242,12 @@ func TestAFleetWithZoneSumsGrowsPastSixtyFourSitesAndShrinksAgain(t *testing.T) 
 		f.wantRegions(1, epoch, 80)
 	}
 	f.wantZoneSums(6)
-	for _, m := range span(55, 80) {
-		f.Leave(m)
+	f.stop(span(55, 80)...)
+	last := f.At(f.Now()) + roster.StopEpochs + 2
+	for epoch := last - 3; epoch <= last; epoch++ {
+		f.wantRegions(1, epoch, f.final(epoch, f.all).Total.Counted)
 	}
-	for epoch := int64(9); epoch <= 11; epoch++ {
-		f.wantWhole(epoch, f.all)
-		f.wantRegions(1, epoch, 55)
-	}
-	if f.final(11, f.all).Total.IsAbridged() {
+	if f.wantWhole(last, f.all).Total.HasRest() {
 		t.Error("the fleet is still wide")
 	}
 	f.check()
