@@ -2,7 +2,6 @@ package rollcall
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/roster"
 )
 
 // In a wide fleet, a node that carries many regions to a hub adds their parts up. The result is a zone sum: one summary, with
@@ -157,64 +157,58 @@ func (r *round) soughtBy(t *tie, p *pile) (nodes roll.Roll) {
 	return rollOf(slices.DeleteFunc(parts, func(o *part) bool { return o.roll.Common(absent) == 0 }))
 }
 
-// planZoneSum returns the parts that are to go to a peer as a new zone sum, if any, and adds their nodes to the cover.
-func (r *round) planZoneSum(t *tie, c *zoneCover) (plan zonePlan) {
+// planZoneSums returns the parts that are to go to a peer as new zone sums, and adds their nodes to the cover.
+// One page that overlaps makes a whole sum useless to the root. So a sum has the regions of only one zone, since a region that came by
+// a detour may be in its own zone's too. And it never has the node's own region, which the other carrier may lack.
+func (r *round) planZoneSums(t *tie, c *zoneCover) (plans []zonePlan) {
 	if !r.carriesZoneTo(t) {
-		return zonePlan{}
+		return nil
 	}
-	size := 0
-	for _, p := range r.carriedZone() {
+	depth := r.h.Roster.ZoneDepth()
+	for _, p := range r.bag.piles {
 		_, parts, _ := r.batches(t, p, c.nodes[p.region])
-		if len(parts) == 0 {
+		if len(parts) == 0 || p.region == r.h.Self.ID.Region {
 			continue
 		}
-		page := &part{roll: rollOf(parts), head: summary.Head{Prefix: parts[0].head.Prefix}}
-		for _, next := range parts {
-			h, more := &page.head, next.head
-			h.Counted, h.Idle, h.Leaving, h.Stopping, h.Clones = h.Counted+more.Counted, h.Idle+more.Idle, h.Leaving+more.Leaving, h.Stopping+more.Stopping, h.Clones+more.Clones
-			size += len(next.encoded)
+		if len(plans) == 0 || roster.ZoneOf(plans[len(plans)-1].pages[0].id(), depth) != roster.ZoneOf(p.region, depth) {
+			plans = append(plans, zonePlan{})
 		}
-		plan.parts, plan.pages = append(plan.parts, parts...), append(plan.pages, offered{p.name, page})
+		plans[len(plans)-1].take(p.name, parts)
 	}
-	if !r.paysToSum(plan, size) {
-		return zonePlan{}
+	plans = slices.DeleteFunc(plans, func(plan zonePlan) bool { return !r.paysToSum(plan) })
+	for _, plan := range plans {
+		for _, page := range plan.pages {
+			c.add(page.id(), page.roll)
+		}
 	}
-	for _, page := range plan.pages {
-		c.add(page.id(), page.roll)
-	}
-	return plan
+	return plans
 }
 
-// paysToSum reports whether a plan's parts, which have some size, would hold the root up if every zone sent as much.
-func (r *round) paysToSum(plan zonePlan, size int) bool {
+// paysToSum reports whether a plan's parts would hold the root up, if each carrier of every zone sent as much.
+func (r *round) paysToSum(plan zonePlan) bool {
 	if len(plan.pages) < leastBundled || r.offering.count > 0 && areFew(plan.parts) {
 		return false
 	}
-	return r.tree.shape.AlwaysSums || r.ladder.want*size<<r.h.Roster.ZoneDepth() >= leastSummed
-}
-
-// carriedZone returns the piles of the zone that most are in, but for the node's own. A region that came here by a detour may be in
-// its own zone's sum too, and the other carrier may lack the node's own. One such page would make a whole sum useless to the root.
-func (r *round) carriedZone() (most []*pile) {
-	piles := slices.DeleteFunc(slices.Clone(r.bag.piles), func(p *pile) bool { return len(p.parts) == 0 || p.region == r.h.Self.ID.Region })
-	for depth := r.h.Roster.ZoneDepth(); len(piles) > 0; {
-		n := 1
-		for n < len(piles) && bits.LeadingZeros32(piles[n].region^piles[0].region) >= depth {
-			n++
-		}
-		if n > len(most) {
-			most = piles[:n]
-		}
-		piles = piles[n:]
-	}
-	return most
+	return r.tree.shape.AlwaysSums || r.ladder.want*plan.size<<r.h.Roster.ZoneDepth() >= leastSummed
 }
 
 // zonePlan is a zone sum in the making.
 type zonePlan struct {
 	parts  []*part
 	pages  []offered
+	size   int
 	result *part
+}
+
+// take adds the parts of the next region, and their page.
+func (z *zonePlan) take(region string, parts []*part) {
+	page := &part{roll: rollOf(parts), head: summary.Head{Prefix: parts[0].head.Prefix}}
+	for _, next := range parts {
+		h, more := &page.head, next.head
+		h.Counted, h.Idle, h.Leaving, h.Stopping, h.Clones = h.Counted+more.Counted, h.Idle+more.Idle, h.Leaving+more.Leaving, h.Stopping+more.Stopping, h.Clones+more.Clones
+		z.size += len(next.encoded)
+	}
+	z.parts, z.pages = append(z.parts, parts...), append(z.pages, offered{region, page})
 }
 
 // add may run beside the node.
