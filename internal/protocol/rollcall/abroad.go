@@ -135,6 +135,11 @@ func (l *ladder) route(r route) []candidate {
 	return abroad[from:to]
 }
 
+// isOneOfManyHeads reports whether the node carries only its own region in a wide fleet. It is then to its zone what a leaf is to its cell.
+func (l *ladder) isOneOfManyHeads() bool {
+	return l.isWide() && l.isHead() && !l.gateway && len(l.parents) > 0
+}
+
 // isWide reports whether the fleet has too many regions for a node to know them all.
 func (t *tree) isWide() bool { return t.h.Contacts.IsWide() }
 
