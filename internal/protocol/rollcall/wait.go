@@ -56,14 +56,8 @@ func (r *round) childrenAreIn() bool {
 
 // waitsFor reports whether a child's offer may still come, and no other child has brought the same nodes.
 func (r *round) waitsFor(t *tie) bool {
-	due, awaited := r.dueFrom(t)
-	return awaited && !r.alarm.reached(due) && !r.bag.holdsMostOf(t.usual)
-}
-
-// dueFrom returns until when a child's offer is waited for, if it is.
-func (r *round) dueFrom(t *tie) (due time.Duration, awaited bool) {
 	if !t.awaited || r.passesOn(t.Peer) || len(t.offered) > 0 || t.heard.any() && t.down == none && t.up != mate {
-		return 0, false
+		return false
 	}
 	// The waits of all levels run from the close, so each adds only the time for a few tries.
 	height := t.heard.height
@@ -73,15 +67,15 @@ func (r *round) dueFrom(t *tie) (due time.Duration, awaited bool) {
 	// A node that stood in for a parent has lost some children without a word. It must not outwait its own parents for those.
 	if l := r.ladder; r.lane == engine.Headline && len(l.parents) > 0 && t.Reachable() {
 		if l.isLeaf() && len(l.mates) == 0 && !t.heard.any() {
-			return 0, false
+			return false
 		}
 		height = min(height, max(l.height()-1, 0))
 	}
-	due = r.start() + max(t.heard.lag, 0) + r.wait(patience+time.Duration(height)*perLevel, 3+height)
+	due := r.start() + max(t.heard.lag, 0) + r.wait(patience+time.Duration(height)*perLevel, 3+height)
 	// Two gateways bring the same regions at about the same time. The second adds only its own part, which is worth a few tries.
 	if len(t.usual) > 1 && mostOf(r.bag.common(t.usual), nodesIn(t.usual)) {
 		t.coveredAt = cmp.Or(t.coveredAt, r.now())
 		due = min(due, t.coveredAt+r.wait(perLevel, 3))
 	}
-	return due, true
+	return !r.alarm.reached(due) && !r.bag.holdsMostOf(t.usual)
 }

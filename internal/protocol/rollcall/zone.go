@@ -3,7 +3,6 @@ package rollcall
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
@@ -21,9 +20,6 @@ import (
 
 // leastSummed is the bytes of parts that take a root about as long to get as zone sums lose where they overlap.
 const leastSummed = 1 << 20
-
-// askMatesBy is how long before it stops waiting for a child a carrier asks its mate, which allows for a retry.
-const askMatesBy = 60 * time.Millisecond
 
 // zone is what a zone sum has in place of a roll.
 type zone struct {
@@ -119,42 +115,6 @@ func (r *round) carriesZoneTo(t *tie) bool {
 	}
 	_, isHub := r.tree.sizeOfHub(t.ID.Region)
 	return !r.tree.isWide() || isHub && (t.ID.Region != r.h.Self.ID.Region || r.ladder.gateway)
-}
-
-// askMatesForAbsent asks a zone's other carrier for the nodes of the children that this one is about to stop waiting for. Loss would otherwise
-// leave each of the two sums with regions that the other lacks, and the root would have to ask for those apart, from across the world.
-func (r *round) askMatesForAbsent() {
-	if r.phase != waiting || !r.tree.isWide() || !slices.ContainsFunc(r.ties, r.carriesZoneTo) {
-		return
-	}
-	for _, child := range r.ties {
-		if child.sought || !r.isHeadAbroad(child) {
-			continue
-		}
-		if due, awaited := r.dueFrom(child); !awaited || !r.alarm.reached(due-r.wait(askMatesBy, 1)) {
-			continue
-		}
-		child.sought = true
-		for _, t := range r.ties {
-			for _, page := range child.usual {
-				if p := r.bag.pile(page.Region); p != nil && t.isMate() {
-					absent := page.Roll.Minus(p.held)
-					t.asked.Add(page.Region, absent)
-					t.wanted.Add(page.Region, absent)
-				}
-			}
-		}
-	}
-}
-
-// soughtBy returns the nodes of the parts that have any which a mate has asked for in that way.
-func (r *round) soughtBy(t *tie, p *pile) (nodes roll.Roll) {
-	absent := t.absent.Of(p.region)
-	if len(absent) == 0 {
-		return nil
-	}
-	parts, _ := p.cover(p.held)
-	return rollOf(slices.DeleteFunc(parts, func(o *part) bool { return o.roll.Common(absent) == 0 }))
 }
 
 // planZoneSums returns the parts that are to go to a peer as new zone sums, and adds their nodes to the cover.
