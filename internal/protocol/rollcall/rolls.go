@@ -6,6 +6,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/roll"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/roster"
 )
 
@@ -89,9 +90,16 @@ func (r *round) tellAgain(t *tie) {
 	t.belief.knows, t.belief.learning, t.toldAgain = kept, 0, r.total
 }
 
+// baseline is the lane of a round, and its learning at some time.
+type baseline struct {
+	lane     engine.Lane
+	learning int
+}
+
 // base returns the nodes that this one knew to be in the last epoch's total.
 func (r *round) base() roll.Book {
-	if before := r.before(); r.rolls == nil && before != nil {
+	if before := r.before(); r.rolls == nil && before != nil && r.rollsAt != (baseline{before.lane, before.learning}) {
+		r.rollsAt = baseline{before.lane, before.learning}
 		for _, p := range before.bag.piles {
 			r.rolls.Set(p.region, p.in.Nodes())
 		}

@@ -75,6 +75,7 @@ func (r *round) learnBlocks(from *tie, blocks []*blockRoll) {
 			in.Add(region, nodes)
 		} else if p != nil && !r.rank.lost && len(p.unread) < maxUnread && !slices.ContainsFunc(p.unread, same) {
 			b.encoded, p.unread = bytes.Clone(b.encoded), append(p.unread, b)
+			r.bag.hasUnread = true
 			from.belief.has(nil, []*blockRoll{b})
 			r.learning++
 		}

@@ -124,7 +124,10 @@ func (r *round) planZoneSums(t *tie, c *zoneCover) (plans []zonePlan) {
 	if !r.carriesZoneTo(t) {
 		return nil
 	}
-	depth := r.h.Roster.ZoneDepth()
+	depth := 0
+	if r.tree.isWide() {
+		depth = r.h.Roster.ZoneDepth()
+	}
 	for _, p := range r.bag.piles {
 		_, parts, _ := r.batches(t, p, c.nodes[p.region])
 		if len(parts) == 0 || p.region == r.h.Self.ID.Region {
