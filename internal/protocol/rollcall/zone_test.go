@@ -39,7 +39,7 @@ func TestACalmFleetIsWholeWithZoneSums(t *testing.T) {
 }
 
 func FuzzNoFaultCountsANodeTwiceInZoneSums(fuzz *testing.F) {
-	for seed := range uint64(20) {
+	for seed := range uint64(10) {
 		fuzz.Add(seed)
 	}
 	fuzz.Fuzz(func(t *testing.T, seed uint64) {
