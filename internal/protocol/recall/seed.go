@@ -57,7 +57,11 @@ func (sv *Service) Rooted(b engine.Breakdown) {
 // the nearest node abroad stands in. One that took an earlier version goes first, since it lacks least.
 // If none takes it, the root does the courier's work.
 func (sv *Service) mirror(r *record) {
-	home := sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), treeOf(r.key).Point(sv.Self.ID.Region), courierRank)
+	point := treeOf(r.key).Point(sv.Self.ID.Region)
+	if r.form == Zone {
+		point = r.pointIn(sv.Self.ID.Region) // One region may carry every zone.
+	}
+	home := sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), point, courierRank)
 	slices.Reverse(home)
 	var best []link.Peer
 	if sv.placing.courier.epoch == r.epoch {
