@@ -2,7 +2,7 @@
 // when someone asks: past totals, and records of past figures.
 //
 //   - A record is a lane's regions or a stripe's layers (record.go). Roots hand
-//     the first to a holder (seed.go, collect.go), and package past makes the others.
+//     the first to a holder (seed.go, collect.go), as carriers do a zone's (zones.go), and package past makes the others.
 //     Its holders are drawn afresh for each epoch (draw.go). They store it (store.go), see to it that
 //     the others have it (place.go) and replace those that fail (repair.go) or stop (handover.go).
 //   - Any node sends a read towards a holder, or failing that searches for one, and checks the
