@@ -1,6 +1,8 @@
 package lean
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 	"testing"
 )
@@ -14,5 +16,17 @@ func TestInsertKeepsOrderAndWastesUnderAThird(t *testing.T) {
 	}
 	if len(s) != 1000 || !slices.IsSorted(s) {
 		t.Error(s)
+	}
+}
+
+func TestMergeKeepsEveryElementInOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 1000 {
+		all := random.Perm(random.IntN(12))
+		cut := random.IntN(len(all) + 1)
+		s, more := slices.Sorted(slices.Values(all[:cut])), slices.Sorted(slices.Values(all[cut:]))
+		if slices.Sort(all); !slices.Equal(Merge(s, more, cmp.Compare), all) {
+			t.Fatalf("%v of %v", more, all)
+		}
 	}
 }

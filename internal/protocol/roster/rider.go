@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/base/lean"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/summary"
@@ -190,14 +191,7 @@ func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
 		r.exchanges.compareSoon(from, epoch, in.Uint32(), r.now())
 	}
 	if flags&hasReports != 0 {
-		for range in.Int(min(maxBlocks, in.Len())) {
-			if more, ok := readReport(wire.NewReader(in.Bytes(in.Len())), epoch); ok {
-				o.reports = withReport(o.reports, more, false)
-				if r.host.Contacts.IsWide() || r.settled == 0 {
-					o.noteReporter(from.ID, more, flags&isSpanned != 0)
-				}
-			}
-		}
+		r.takeReports(o, from.ID, in, flags&isSpanned != 0)
 	}
 	if flags&hasEntries != 0 {
 		for range in.Int(min(maxBlocks, in.Len())) {
@@ -226,6 +220,26 @@ func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
 	if flags&hasLeads != 0 {
 		r.takeLeads(epoch, in)
 	}
+}
+
+// takeReports adds those of new blocks all at once, since a root may have thousands.
+func (r *Roster) takeReports(o *round, from ident.ID, in *wire.Reader, isSpanned bool) {
+	var fresh []report
+	for range in.Int(min(maxBlocks, in.Len())) {
+		more, ok := readReport(wire.NewReader(in.Bytes(in.Len())), o.epoch)
+		if !ok {
+			continue
+		}
+		if _, found := findReport(o.reports, more.block); found {
+			o.reports = withReport(o.reports, more, false)
+		} else if len(o.reports)+len(fresh) < maxBlocks {
+			fresh = withReport(fresh, more, false)
+		}
+		if r.host.Contacts.IsWide() || r.settled == 0 {
+			o.noteReporter(from, more, isSpanned)
+		}
+	}
+	o.reports = lean.Merge(o.reports, fresh, func(a, b report) int { return a.block.Compare(b.block) })
 }
 
 // copyFor returns the copy that takes a peer's entries of a block, or nil. The peer may divide the region otherwise.
