@@ -117,13 +117,30 @@ func (l *ladder) climbAbroad(c *choice, better []*peer, width int) {
 		return
 	}
 	if len(c.unsure) == unsure {
-		c.parents = c.sift(l, l.route(direct), l.want, width)
+		c.parents = c.sift(l, l.route(direct), l.want, max(width, l.carrierWidth()))
 	}
 	if len(c.parents) == 0 {
 		c.parents = inZone
 	} else {
 		c.mates = append(c.mates, inZone...)
 	}
+}
+
+// carrierWidth returns how many candidates a zone's carrier may probe at once, however strained it is. If the root's region is
+// gone, two at a time would take most of an epoch. A head that has only failed to reach the carriers is one of too many for that.
+func (l *ladder) carrierWidth() int {
+	failed := func(r route) (n int) {
+		for _, c := range l.route(r) {
+			if p := l.peers[c.Peer]; p != nil && l.health(p) == silent {
+				n++
+			}
+		}
+		return n
+	}
+	if !l.isWide() || l.lane != engine.Headline || failed(viaZone) > l.want {
+		return 0
+	}
+	return probeWidth * (1 + failed(nearRoot) + failed(direct))
 }
 
 // route returns the candidates abroad that are on one route.
