@@ -208,23 +208,25 @@ func TestTheBreakdownOfZoneSumsOutlastsARollingRestart(t *testing.T) {
 	f.wantRegions(199, 3, len(f.all))
 }
 
-// The carriers' side has no majority, and never learns in time that the other's total has its sums.
+// Each carrier's site is cut off as soon as its sum has left, so it never learns that the fleet's total has that.
 func TestTheSharesOfCarriersThatAreCutOffAreReadAfterTheHeal(t *testing.T) {
 	t.Parallel()
-	f, carriers := inZones(t)
-	var sites []int
-	for _, m := range carriers {
-		sites = append(sites, f.s.Nodes[m].Region)
+	f, _ := inZones(t)
+	heals := map[int]func(){}
+	for f.until(f.Close(3)); f.Now() < f.Close(3)+time.Second && len(f.used[3]) == 0; f.until(f.Now() + ms) {
+		for _, m := range slices.Sorted(maps.Keys(f.carriers[3])) {
+			if site := f.s.Nodes[m].Region; heals[site] == nil {
+				heals[site] = f.Cut(scenario.Regions(site))
+			}
+		}
 	}
-	f.until(f.Close(3))
-	for len(f.used[3]) == 0 && f.Now() < f.Close(4) {
-		f.until(f.Now() + ms)
-	}
-	heal := f.Cut(scenario.Regions(sites...))
-	rest := without(f.all, f.machinesIn(sites...)...)
+	rest := without(f.all, f.machinesIn(slices.Collect(maps.Keys(heals))...)...)
 	counted := f.final(3, rest).Total.Counted
+	f.wantZoneSums(3)
 	f.until(f.Now() + 100*time.Second) // Longer than a node caches what it has let go of.
-	heal()
+	for _, heal := range heals {
+		heal()
+	}
 	f.until(f.Now() + 12*time.Second)
 	f.wantRegions(rest[len(rest)-1], 3, counted)
 }
