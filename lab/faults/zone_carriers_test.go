@@ -166,18 +166,18 @@ func TestLeadsThatNameEachOtherLeaveNobodyOut(t *testing.T) {
 	f.check()
 }
 
-// The carriers give the root up while it is paused, so only the next in line have every zone.
-func TestTheDeputyOfABusyWideFleetDoesNotWaitForARootThatWasPaused(t *testing.T) {
+// The carriers give the root up and its deputy does not, as when a root is back from a pause. Only those next in line then have every zone.
+func TestTheDeputyOfABusyWideFleetMakesTheTotalThatTheRootCannot(t *testing.T) {
 	t.Parallel()
 	f := startZoned(t, scenario.Options{CPU: scenario.CPU{Cost: time.Millisecond, Batch: true}}, 16, false)
 	f.until(f.Close(4) + 5*time.Second)
 	maker := f.traceOf(0, 4).Totals[0].Maker
 	root := slices.IndexFunc(f.all, func(m int) bool { return f.addressOf(m) == maker })
 	f.until(f.Close(5) - 100*ms)
-	f.Pause(root)
-	f.until(f.Close(5) + 1700*ms)
-	f.Resume(root)
+	f.Impair(scenario.LinkFault{From: scenario.Nodes(without(f.all, f.machinesIn(0)...)...), To: scenario.Nodes(root), Loss: 1})
 	f.wantWhole(5, f.all)
-	t.Log(f.traceOf(100, 5).Totals)
+	if first := f.traceOf(100, 5).Totals[0]; first.Counted < len(f.all) || first.At > 3*time.Second {
+		t.Errorf("the first total counts %d nodes, after %v", first.Counted, first.At)
+	}
 	f.check()
 }
