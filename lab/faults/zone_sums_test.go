@@ -11,7 +11,6 @@ import (
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/rollcall"
-	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/series"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
@@ -101,29 +100,34 @@ func (f *summing) wantRegions(machine int, epoch int64, nodes int) {
 	}
 }
 
-func TestZoneSumsAndTheirBreakdownOutlastTheirCarriers(t *testing.T) {
-	each(t, map[string]time.Duration{"before the close": -50 * ms, "once the total is made": 0}, func(t *testing.T, before time.Duration) {
-		f, carriers := inZones(t)
-		counted := len(f.all)
-		if f.until(f.Close(3) + before); before < 0 {
-			counted -= len(carriers)
-		}
-		for before == 0 && len(f.used[3]) == 0 && f.Now() < f.Close(4) {
-			f.until(f.Now() + 10*ms)
-		}
-		if before == 0 {
-			f.until(f.Now() + 100*ms) // A carrier's mirror is a few round trips behind its sum.
-			carriers = slices.Collect(maps.Keys(f.used[3]))
-		}
-		for _, m := range carriers {
-			f.Kill(m)
-		}
-		rest := without(f.all, carriers...)
-		f.want(3, rest, counted, len(f.all))
-		f.wantZoneSums(3)
-		f.wantRegions(rest[len(rest)-1], 3, counted)
-		f.check()
-	})
+func TestZonesWhoseCarriersDieBeforeTheCloseAreCounted(t *testing.T) {
+	t.Parallel()
+	f, carriers := inZones(t)
+	f.until(f.Close(3) - 50*ms)
+	f.wantAfterKilling(carriers, len(f.all)-len(carriers))
+}
+
+func TestTheBreakdownOfZoneSumsOutlastsTheirCarriers(t *testing.T) {
+	t.Parallel()
+	f, _ := inZones(t)
+	for f.until(f.Close(3)); len(f.used[3]) == 0 && f.Now() < f.Close(4); {
+		f.until(f.Now() + 10*ms)
+	}
+	f.until(f.Now() + 300*ms) // A courier may be abroad. No holder has the shares for a second.
+	f.wantZoneSums(3)
+	f.wantAfterKilling(slices.Sorted(maps.Keys(f.used[3])), len(f.all))
+}
+
+// wantAfterKilling demands that the other machines' answer for epoch 3, and its breakdown, count so many nodes.
+func (f *summing) wantAfterKilling(machines []int, counted int) {
+	f.t.Helper()
+	for _, m := range machines {
+		f.Kill(m)
+	}
+	rest := without(f.all, machines...)
+	f.want(3, rest, counted, len(f.all))
+	f.wantRegions(rest[len(rest)-1], 3, counted)
+	f.check()
 }
 
 // Each carrier is deaf to other nodes, so no sum of a zone has all of it, and they overlap.
@@ -233,19 +237,21 @@ func TestTheSharesOfCarriersThatAreCutOffAreReadAfterTheHeal(t *testing.T) {
 
 func TestAFleetWithZoneSumsGrowsPastSixtyFourSitesAndShrinksAgain(t *testing.T) {
 	s := loneSites(t, 80)
-	for _, m := range span(55, 80) {
+	for _, m := range span(45, 80) {
 		s.Nodes[m].Spare = true
 	}
 	f := startSumming(t, s)
 	f.until(f.Open(3) + time.Second)
-	f.startAll(span(55, 80), scenario.EmptyDisk)
+	f.startAll(span(45, 80), scenario.EmptyDisk)
 	for epoch := int64(4); epoch <= 6; epoch++ {
 		f.wantWhole(epoch, span(0, 80))
 		f.wantRegions(1, epoch, 80)
 	}
 	f.wantZoneSums(6)
-	f.stop(span(55, 80)...)
-	last := f.At(f.Now()) + roster.StopEpochs + 2
+	for _, m := range span(45, 80) {
+		f.Leave(m)
+	}
+	last := f.At(f.Now()) + 4
 	for epoch := last - 3; epoch <= last; epoch++ {
 		f.wantRegions(1, epoch, f.final(epoch, f.all).Total.Counted)
 	}

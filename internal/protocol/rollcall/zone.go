@@ -18,8 +18,8 @@ import (
 // a page for each region that has its roll. It is never split, and is added only into a total. Wherever only some of its nodes are
 // wanted, those are asked for apart, as those of any part are. No rule rests on which regions a zone has, or on who carries it.
 
-// leastSummed is the bytes of parts that take a root about as long to get as zone sums lose where they overlap.
-const leastSummed = 1 << 20
+// leastSummed is the bytes of parts from which a root is late without zone sums. Below that, a breakdown is better off as one record.
+const leastSummed = 256 << 10
 
 // zone is what a zone sum has in place of a roll.
 type zone struct {
