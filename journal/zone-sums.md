@@ -30,7 +30,7 @@ Sums are made only once the root would get over 256 KB of figures. Below that th
 
 | Fleet | Build | Root gets; sends, KB | Busiest | First for nine in ten |
 | --- | --- | --- | --- | --- |
-| 2,000 in 1,000, seed 1 | Before | 335; 398 to 537 | 0.90 MB | 0.74 s |
+| 2,000 in 1,000, seed 1 | Before | 335; 418 to 537 | 0.90 MB | 0.74 s |
 | | Confirmations | 337; 235 to 273 | 0.61 MB | 0.74 s |
 | | And the deputy takes half | 337; 138 to 210 | 0.68 MB, in a cut | 0.73 s |
 | 800 in 400 with `--distributions 6`, seeds 11 and 12 | Before | | 7.2 and 5.5 MB | 2.78 and 2.56 s |
@@ -41,7 +41,7 @@ Sums are made only once the root would get over 256 KB of figures. Below that th
 | 1,200 in 400, seed 3, 8 epochs | No sums | | 0.58 MB | 0.73 s |
 | | `--engine always-sums` | | 0.55 MB | 0.77 s |
 
-A breakdown of 400 sites in 64 zones takes a reader 0.46 s at the median, against 0.14 s for one record. On the real day none of 37 reads failed, at 1 s, 6 s and a minute after the close.
+A breakdown of 400 sites in 64 zones takes a reader 0.46 s at the median, against 0.14 s for one record. On the real day none of 51 reads failed, at 1 s, 6 s and a minute after the close.
 
 **CPU.** The simulator charges by the datagram, so the root was profiled apart. At 2,000 sites it took 2.7 s an epoch on a shared core. A third of that listed every known roll for each message that came, and a sixth looked through all piles in each step.
 Those passes are gone, and an offer's piles and reports are inserted together. `BenchmarkRootOfManyRegions` has the rest.
