@@ -277,7 +277,7 @@ func (b *bulk) add(m *Metric) *bulk {
 }
 
 func (b *bulk) addFigures(f *Figures) {
-	if b.series++; f.digest != nil {
+	if b.series++; !f.isWeightOnly() {
 		n := f.digest.entries()
 		b.sums, b.thresholds, b.longest = b.sums+1, b.thresholds+n, max(b.longest, n)
 	}
@@ -345,7 +345,7 @@ func (m *Metric) sizeInTotal() int {
 
 func (f *Figures) figuresSize() int {
 	if f.digest == nil {
-		return 3
+		return counterSize
 	}
 	return f.digest.size()
 }

@@ -57,18 +57,14 @@ func (d dated) atMost(epochs int) dated {
 	return d
 }
 
-// appendDated appends a section with an entry for each of a slice's metrics that has such readings, if any has.
-func appendDated(b []byte, s *Summary) []byte {
-	var entries []byte
+// encodeDated returns an entry for each of a slice's metrics that has such readings.
+func encodeDated(s *Summary) (entries []byte) {
 	for i := range s.Metrics {
 		if d := s.Metrics[i].dated; d.epochs > 0 {
 			entries = wire.AppendInt(wire.AppendInt(wire.AppendInt(entries, i), int(max(d.from-s.FirstEpoch, 0))), d.epochs)
 		}
 	}
-	if entries == nil {
-		return b
-	}
-	return wire.AppendBytes(b, entries)
+	return entries
 }
 
 func readDated(r *wire.Reader, s *Summary) {

@@ -95,7 +95,7 @@ func (e *encoder) appendMetric(b []byte, m *Metric) []byte {
 }
 
 func (f *Figures) appendFigures(b []byte) []byte {
-	if f.digest == nil {
+	if f.isWeightOnly() {
 		return f.weight.append(b)
 	}
 	return f.digest.append(b)

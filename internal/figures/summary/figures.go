@@ -16,7 +16,7 @@ type Figures struct {
 	Nodes int
 
 	weight uint128 // a counter's sum, and otherwise the number of readings
-	digest digest  // nil for a counter, and without readings
+	digest digest  // nil without readings, and for a counter unless it is of an hour
 }
 
 // Quantile is the answer to a query. Its Value and RankError hold only if HasValue.
@@ -53,7 +53,7 @@ func (f *Figures) values() ordered {
 // Count returns the number of readings: of a gauge, one for each node and set of
 // labels. For a counter it is Nodes.
 func (f *Figures) Count() uint64 {
-	if f.digest == nil {
+	if f.isWeightOnly() {
 		return uint64(f.Nodes)
 	}
 	return f.weight.lo
@@ -61,14 +61,14 @@ func (f *Figures) Count() uint64 {
 
 // Total returns a counter's exact sum, and 0 for other kinds.
 func (f *Figures) Total() *big.Int {
-	if f.digest != nil {
+	if !f.isWeightOnly() {
 		return new(big.Int)
 	}
 	return f.weight.into(new(big.Int))
 }
 
 func (f *Figures) exactSum() *exact {
-	if f.digest != nil {
+	if !f.isWeightOnly() {
 		return f.values().exactSum(new(exact))
 	}
 	x := new(exact)
@@ -176,7 +176,7 @@ func totalOf(series []Series, nodes int) Figures {
 	for i := range series {
 		f.weight = f.weight.plus(series[i].weight)
 	}
-	if series[0].digest != nil {
+	if !series[0].isWeightOnly() {
 		f.digest = &derived{sync.OnceValue(func() digest {
 			parts := make([]*Figures, len(series))
 			for i := range series {

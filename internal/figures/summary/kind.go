@@ -91,7 +91,7 @@ func orNew[T any](series collector) *T {
 	return new(T)
 }
 
-// digest is what Figures know of their readings beside the weight. It is immutable. Counters have none.
+// digest is what Figures know of their readings beside the weight. It is immutable. Counters have none, but for an hour's amounts.
 type digest interface {
 	append(b []byte) []byte
 	// size estimates the bytes of the encoding.

@@ -50,7 +50,18 @@ func (p *Period) usualReporters() []reporters {
 
 // DecodePeriod reads what Append wrote, with only the metrics of some names, or all if none is given.
 // Its errors wrap wire.ErrMalformed.
-func DecodePeriod(b []byte, names ...string) (*Period, error) {
+func DecodePeriod(b []byte, names ...string) (*Period, error) { return Wanted{Names: names}.Period(b) }
+
+// Wanted says what to decode.
+type Wanted struct {
+	// Names are those of the metrics, or none for all.
+	Names []string
+	// Quarters is set if an hour's counters are to keep their amounts in each.
+	Quarters bool
+}
+
+// Period is DecodePeriod.
+func (wanted Wanted) Period(b []byte) (*Period, error) {
 	r := wire.NewReader(b)
 	head := wire.NewReader(r.Bytes(len(b)))
 	first, length := head.Varint(), head.Int(MaxPeriod<<2|3)
@@ -68,7 +79,7 @@ func DecodePeriod(b []byte, names ...string) (*Period, error) {
 	for i := range p.slices {
 		p.slices[i].reporters = map[Key][]reporters{}
 	}
-	figures, err := readSlices(r, blankSlice(p.Span()), names, func(r *wire.Reader, i int, m *Metric) {
+	figures, err := readSlices(r, blankSlice(p.Span()), wanted, func(r *wire.Reader, i int, m *Metric) {
 		p.slices[i].reporters[m.Key] = usual
 		if room -= len(usual); room < 0 {
 			r.Fail("too many metrics for so many epochs")
@@ -171,18 +182,21 @@ func appendSlices(b, last []byte, figures func(slice int) *Summary, appendNodes 
 			for j := range s.Metrics {
 				nodes = appendNodes(nodes, i, &s.Metrics[j])
 			}
+			if dated, amounts := encodeDated(s), encodeAmounts(s); dated != nil || amounts != nil {
+				nodes = append(wire.AppendBytes(nodes, dated), amounts...)
+			}
 			encoded, shared := encode(s, nil), 0
 			for shared < min(len(encoded), len(last), maxShared) && encoded[shared] == last[shared] {
 				shared++
 			}
-			b, last = wire.AppendBytes(wire.AppendBytes(wire.AppendInt(b, shared), encoded[shared:]), appendDated(nodes, s)), encoded
+			b, last = wire.AppendBytes(wire.AppendBytes(wire.AppendInt(b, shared), encoded[shared:]), nodes), encoded
 		}
 	}
 	return b
 }
 
-func readSlices(r *wire.Reader, head []byte, names []string, readNodes func(r *wire.Reader, slice int, m *Metric)) (figures [Slices]*Summary, err error) {
-	mask, wanted, pairs := r.Int(2*sharesLabels-1), SlicesOf(names), newPairReader()
+func readSlices(r *wire.Reader, head []byte, wanted Wanted, readNodes func(r *wire.Reader, slice int, m *Metric)) (figures [Slices]*Summary, err error) {
+	mask, needed, pairs := r.Int(2*sharesLabels-1), SlicesOf(wanted.Names), newPairReader()
 	defer pairs.release()
 	if mask&sharesLabels != 0 {
 		pairs.readPairs(r)
@@ -193,7 +207,7 @@ func readSlices(r *wire.Reader, head []byte, names []string, readNodes func(r *w
 		}
 		shared, rest, nodes := head[:r.Int(len(head))], r.Bytes(MaxSize), wire.NewReader(r.Bytes(r.Len()))
 		head = append(shared, rest[:min(len(rest), maxShared-len(shared))]...)
-		if r.Err() != nil || !slices.Contains(wanted, i) {
+		if r.Err() != nil || !slices.Contains(needed, i) {
 			continue
 		}
 		s, err := decodeWith(slices.Concat(shared, rest), pairs)
@@ -205,13 +219,16 @@ func readSlices(r *wire.Reader, head []byte, names []string, readNodes func(r *w
 				nodes.Fail("a metric in the wrong slice")
 			}
 		}
-		if readDated(nodes, s); s.headline || s.Epochs == 0 || s.Prefix != ident.Fleet {
+		if readDated(nodes, s); wanted.Quarters {
+			readAmounts(nodes, s)
+		}
+		if s.headline || s.Epochs == 0 || s.Prefix != ident.Fleet {
 			nodes.Fail("not a slice")
 		}
 		if nodes.Err() != nil {
 			return figures, nodes.Err()
 		}
-		figures[i] = s.Select(Named(names))
+		figures[i] = s.Select(Named(wanted.Names))
 	}
 	return figures, r.Err()
 }
@@ -269,7 +286,10 @@ func (c *Census) fields() []*int {
 }
 
 // DecodeWindow is DecodePeriod for a window.
-func DecodeWindow(b []byte, names ...string) (*Window, error) {
+func DecodeWindow(b []byte, names ...string) (*Window, error) { return Wanted{Names: names}.Window(b) }
+
+// Window is DecodeWindow.
+func (wanted Wanted) Window(b []byte) (*Window, error) {
 	r := wire.NewReader(b)
 	head := wire.NewReader(r.Bytes(len(b)))
 	w := &Window{Census: Census{First: head.Varint()}, lowest: map[Key]Coverage{}}
@@ -298,7 +318,7 @@ func DecodeWindow(b []byte, names ...string) (*Window, error) {
 		return nil, head.Err()
 	}
 	var err error
-	w.slices, err = readSlices(r, blankSlice(w.First, w.Last()), names, func(r *wire.Reader, _ int, m *Metric) {
+	w.slices, err = readSlices(r, blankSlice(w.First, w.Last()), wanted, func(r *wire.Reader, _ int, m *Metric) {
 		share := Coverage{Whole: m.whole + int(r.Varint()), Expected: w.MostExpected - int(r.Varint())}
 		if w.lowest[m.Key] = share; min(share.Whole, share.Expected) < 0 || max(share.Whole, share.Expected) > MaxNodes {
 			r.Fail("bad coverage")

@@ -135,7 +135,7 @@ func (b *Book) rebuildFrom(copies []settle.Row, r *rebuilding) *rebuilding {
 		if c.Period, c.Booked = r.row.Period, r.row.Booked; c.Key != r.row.Key || c.Weight <= r.base {
 			continue
 		}
-		better := &rebuilding{replay: replay{origin: r.origin, source: r.source, region: r.region}, tenure: r.tenure}
+		better := &rebuilding{replay: newReplay(r.origin, c.Key, r.region, b.host.Epochs), tenure: r.tenure}
 		if better.begin(c, c.Weight, b.host.Epochs) != nil {
 			continue
 		}

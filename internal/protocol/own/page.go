@@ -182,7 +182,7 @@ func (b *Book) closeLate() {
 func (p *Page) closeLate() {
 	region := p.book.host.Place().Region
 	p.figures = func() *body.Body {
-		again := replay{origin: summary.Origin{ID: p.row.key.ID, Name: p.book.host.Name}, source: p.row.key.Source, region: region}
+		again := newReplay(summary.Origin{ID: p.row.key.ID, Name: p.book.host.Name}, p.row.key, region, p.book.host.Epochs)
 		for _, encoded := range p.entries {
 			if e, err := readEntry(encoded); err == nil {
 				again.add(e)

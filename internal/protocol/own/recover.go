@@ -123,7 +123,7 @@ func (b *Book) readRow(key settle.Key) (covered uint64, row settle.Row, err erro
 
 // rebuild adds to a row's last checkpoint or snapshot the writes that came after it.
 func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
-	stream, again := streamOf(key), replay{origin: summary.Origin{ID: key.ID, Boot: key.Boot}, source: key.Source}
+	stream, again := streamOf(key), newReplay(summary.Origin{ID: key.ID, Boot: key.Boot}, key, "", cfg.Epochs)
 	if key.ID == ident.Of(cfg.Region, cfg.Name) {
 		again.origin.Name = cfg.Name
 	}

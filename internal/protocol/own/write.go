@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/settle"
@@ -91,6 +92,16 @@ type replay struct {
 	region  string
 	epochs  []*replayed
 	figures *body.Body
+	// hourOf has the length of epochs if the row is an hour, whose quarters are told apart. Otherwise it is zero.
+	hourOf clock.Epochs
+}
+
+func newReplay(origin summary.Origin, key settle.Key, region string, epochs clock.Epochs) replay {
+	p := replay{origin: origin, source: key.Source, region: region}
+	if key.Span == settle.Hour {
+		p.hourOf = epochs
+	}
+	return p
 }
 
 type replayed struct {
@@ -137,6 +148,9 @@ func (p *replay) end() *body.Body {
 		} else {
 			leaf.Stopping, leaf.Incomplete, r.place.Region = 0, 1, p.region
 			parts = append(parts, body.Unawaited(body.Counted(leaf, r.place).Covering(p.origin.ID.Range()), r.unawaited))
+		}
+		if last := &parts[len(parts)-1]; p.hourOf.Length > 0 {
+			*last = body.ByQuarter(*last, p.hourOf)
 		}
 	}
 	p.figures = sumAll(parts)

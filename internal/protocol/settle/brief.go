@@ -81,9 +81,13 @@ func (m *misses) getBriefly(store Store, figures Figures, wanted []Row, part fun
 				rows = append(rows, m.get(store, want.Key)...)
 			}
 		}
+		for i := range rows {
+			rows[i].Cut = period[0].Cut
+		}
 		if hasBriefs && !m.any() {
 			for _, i := range figures.Lacking(dropMembers(slices.Clone(rows)), metrics, labels) {
 				copy(rows[i:], m.get(store, rows[i].Key))
+				rows[i].Cut = period[0].Cut
 			}
 		}
 		all = append(all, rows...)

@@ -63,6 +63,8 @@ func (w writes) BestOver(periods [][]Row, _ []string, _ ...string) ([]byte, erro
 	return w.Add(bests)
 }
 
+func (w writes) JoinBest(periods [][]Row) ([]byte, error) { return w.BestOver(periods, nil) }
+
 func (w writes) best(rows []Row) (best []byte) {
 	for _, level := range []Level{Fleet, History, Live} {
 		view, _ := w.Add(slices.DeleteFunc(slices.Clone(rows), func(r Row) bool { return r.Level != level }))

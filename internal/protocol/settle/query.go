@@ -51,8 +51,12 @@ type Query struct {
 	Of ident.ID
 	// Members, if there are any, ask a cluster's shelf for their rows of the period between From and To, as they are.
 	Members ident.Ranges
+	// Cuts is set if an end that cuts an hour whose minutes are gone is to take the counters of its whole quarters. It needs a Step of zero.
+	Cuts bool
 	// youngFrom, if not zero, is the start of the first hour that may still be on its way up the tree, and whose minutes the keeper has.
 	youngFrom int64
+	// expiredTo is the time by which an hour must have ended for its minutes to have expired.
+	expiredTo int64
 }
 
 func (q Query) append(b []byte) []byte {
@@ -66,6 +70,9 @@ func (q Query) append(b []byte) []byte {
 	if q.Shelf.Level == Cluster {
 		b = appendMembers(q.Of.Append(b), q.Members)
 	}
+	if q.Cuts {
+		b = wire.AppendBool(b, true)
+	}
 	return b
 }
 
@@ -75,6 +82,7 @@ func readQuery(r *wire.Reader) Query {
 	if q.Shelf.Level == Cluster {
 		q.Of, q.Members = ident.ReadID(r), readMembers(r)
 	}
+	q.Cuts = r.Len() > 0 && r.Bool()
 	return q
 }
 
@@ -100,7 +108,7 @@ func (q Query) hasInOneStep(from, to int64) bool {
 // weigh returns the weight of the rows that a query could use.
 func (sh *shelf) weigh(q Query) (weight uint64) {
 	for i := range sh.rows {
-		if e := &sh.rows[i]; e.Start >= q.From && e.End() <= q.To {
+		if e := &sh.rows[i]; e.Start >= q.From && e.End() <= q.To || q.cutOf(e.Period) != (Cut{}) {
 			weight += e.plainWeight(e.weight)
 		}
 	}
@@ -210,6 +218,7 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 	}
 	index, figures, isOneSided := slices.Clone(s.held(q.Shelf).rows), s.Figures, q.Step != Verbatim && s.readsOneSided(q)
 	q.youngFrom = max(int64((s.Now.Wall-recentFor-time.Hour)/time.Second), s.room.floors[readMinutes])
+	q.expiredTo = int64((s.Now.Wall - MinutesFor) / time.Second)
 	var subtotals map[Key]subtotal
 	if q.Shelf.Level == History {
 		subtotals = maps.Clone(s.subtotals.held)
@@ -247,7 +256,7 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 			continue
 		}
 		key := Key{Source: k.Source}
-		if key.Start, _ = q.step(k.Period); q.Shelf.Level == History {
+		if key.Start, _ = q.step(Period{Start: max(k.Start, q.From)}); q.Shelf.Level == History {
 			key.Source = Source(q.Shelf)
 		}
 		if parts[key] = append(parts[key], k); len(parts[key]) == 1 {
@@ -296,6 +305,9 @@ func (q Query) cover(index []entry) (rows []Row) {
 			doubted[whole] = e.Level == Region && e.Span == Minute && e.Booked == 0 && q.youngFrom > 0 && whole.Start >= q.youngFrom
 		}
 	}
+	for _, hour := range q.hoursToCut(index, lacks) {
+		stands[stream(hour, Hour)] = true
+	}
 	hasInterimParts := func(k Key) bool { return k.Level > Process && k.isBackfill() }
 	for whole, weight := range lacks {
 		if weight > 0 || weight < 0 && doubted[whole] {
@@ -317,7 +329,7 @@ func (q Query) cover(index []entry) (rows []Row) {
 			isRead = isRead && e.Span < Hour
 		}
 		if isRead {
-			rows = append(rows, Row{Key: e.Key, Weight: e.weight})
+			rows = append(rows, Row{Key: e.Key, Weight: e.weight, Cut: q.cutOf(e.Period)})
 		}
 	}
 	return rows

@@ -208,6 +208,8 @@ type Row struct {
 	Body []byte
 	// OneSided is set in a read's result that may be of one side of a cut (sides.go).
 	OneSided bool
+	// Cut is set in an hour that is given to Over or BestOver, if only the counters of some of its quarters are wanted.
+	Cut Cut
 }
 
 // Figures is the arithmetic on rows' bodies. Its methods run beside the node, several at once. Each keeps only the
@@ -226,6 +228,8 @@ type Figures interface {
 	// bookings, and either the History row or, for a minute, the Live rows of its epochs. Any may be absent, and an epoch may have several answers.
 	// A subtotal is alone in its period.
 	BestOver(periods [][]Row, metrics []string, labels ...string) ([]byte, error)
+	// JoinBest is BestOver for all the figures of some minutes of one hour. Like Join, it returns a body that can be cut.
+	JoinBest(periods [][]Row) ([]byte, error)
 	// Brief returns a body with a brief before it, or as it is if that would save little (brief.go).
 	Brief(body []byte) []byte
 	// Lacking is given the rows of one period, with only the briefs of those that have one. It returns the places of those that Over or BestOver must have whole.

@@ -481,6 +481,7 @@ func (opaque) Join([]Row) ([]byte, error)                            { return ni
 func (opaque) Combine([]Row) ([]byte, error)                         { return nil, wire.ErrMalformed }
 func (opaque) Over([]Row, []string, ...string) ([]byte, error)       { return nil, wire.ErrMalformed }
 func (opaque) BestOver([][]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
+func (opaque) JoinBest([][]Row) ([]byte, error)                      { return nil, wire.ErrMalformed }
 func (opaque) Reopen([]byte, int64) []byte                           { return nil }
 func (opaque) Brief(body []byte) []byte                              { return body }
 func (opaque) Lacking([]Row, []string, []string) []int               { return nil }

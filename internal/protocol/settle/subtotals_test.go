@@ -62,6 +62,8 @@ func (m metered) BestOver(periods [][]Row, _ []string, _ ...string) ([]byte, err
 	return m.writes.BestOver(periods, nil)
 }
 
+func (m metered) JoinBest(periods [][]Row) ([]byte, error) { return m.BestOver(periods, nil) }
+
 func (h *heavyLoad) work() (all, busiest int) {
 	for _, periods := range h.periods {
 		all, busiest = all+periods, max(busiest, periods)

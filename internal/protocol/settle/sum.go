@@ -176,8 +176,10 @@ func (m *sum) make(store Store, figures Figures) (bytes int) {
 		defer m.listMembers(membersOf(rows))
 	}
 	switch rows = dropMembers(rows); {
-	case m.Level == History || m.Span == Day:
+	case m.Span == Day:
 		made.Body, m.err = over(figures, rows, part, nil)
+	case m.Level == History:
+		made.Body, m.err = figures.JoinBest(slices.Collect(byPart(rows, part)))
 	case m.Level == rows[0].Level:
 		made.Body, m.err = figures.Join(rows)
 	default:

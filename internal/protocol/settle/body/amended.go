@@ -49,20 +49,23 @@ func (a *account) eachChecksum(yield func(*uint32) bool) {
 	}
 }
 
-func (b *Body) appendAmended(section []byte) []byte {
-	if b.own.amended == (amendments{}) {
+func (b *Body) appendAmended(section []byte) []byte { return b.own.appendAmended(section) }
+func (b *Body) readAmended(section *wire.Reader)    { b.own.readAmended(section) }
+
+func (a *account) appendAmended(section []byte) []byte {
+	if a.amended == (amendments{}) {
 		return section
 	}
-	section = binary.AppendUvarint(section, uint64(b.own.amended.writes))
-	for checksum := range b.own.eachChecksum {
+	section = binary.AppendUvarint(section, uint64(a.amended.writes))
+	for checksum := range a.eachChecksum {
 		section = binary.BigEndian.AppendUint32(section, *checksum)
 	}
 	return section
 }
 
-func (b *Body) readAmended(section *wire.Reader) {
-	b.own.amended.writes = int64(section.Uvarint() % maxWrites)
-	for checksum := range b.own.eachChecksum {
+func (a *account) readAmended(section *wire.Reader) {
+	a.amended.writes = int64(section.Uvarint() % maxWrites)
+	for checksum := range a.eachChecksum {
 		*checksum = section.Uint32()
 	}
 }

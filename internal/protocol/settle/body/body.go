@@ -36,6 +36,9 @@ type Body struct {
 	marks     []Mark
 	tenure    Tenure
 	claims    []Claim
+	// quarters is nil unless the body is of an hour, or is being added to one.
+	quarters *quarters
+	cutting  Cutting
 }
 
 // account says how far one view of some epochs has come. Each field adds up across nodes and across time.
@@ -174,6 +177,8 @@ func accounts(parts []*Body) *Body {
 		sum.region, sum.groups = cmp.Or(sum.region, part.region), sum.groups|part.groups
 		sum.own.add(part.own)
 		sum.live.add(part.live)
+		sum.addQuarters(part.quarters)
+		sum.cutting = max(sum.cutting, part.cutting)
 		sum.marks = append(sum.marks, part.marks...)
 		if sum.claims = append(sum.claims, part.claims...); sum.tenure == (Tenure{}) || part.tenure.Compare(sum.tenure) > 0 {
 			sum.tenure = part.tenure
@@ -184,7 +189,18 @@ func accounts(parts []*Body) *Body {
 }
 
 // Bytes returns the encoding: a section of accounts, which may grow, and then the period or the window.
+// An hour that would not fit a row otherwise loses its counters' quarters.
 func (b *Body) Bytes() []byte {
+	encoded := b.encode()
+	if b.quarters == nil || len(encoded) <= settle.MaxBody-settle.MaxBody/16 {
+		return encoded
+	}
+	plain := *b
+	plain.placeCounters(summary.NoQuarter)
+	return plain.encode()
+}
+
+func (b *Body) encode() []byte {
 	flags, optional := byte(0), b.encodeSections()
 	if b.window != nil {
 		flags |= isWindowFlag
@@ -260,15 +276,22 @@ func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
 }
 
 // Decode reads what Bytes returned, with only the metrics of some names, or all if none is given.
-func Decode(encoded []byte, names ...string) (b *Body, err error) {
+func Decode(encoded []byte, names ...string) (*Body, error) {
+	return decode(encoded, summary.Wanted{Names: names, Quarters: true})
+}
+
+func decode(encoded []byte, wanted summary.Wanted) (b *Body, err error) {
 	if encoded = fullest(encoded); isStripe(encoded) {
-		return decodeStripe(encoded, names)
+		return decodeStripe(encoded, wanted.Names)
 	}
 	b, isWindow, r := decodeHead(encoded)
+	if !wanted.Quarters {
+		b.quarters = nil
+	}
 	if isWindow {
-		b.window, err = summary.DecodeWindow(r.Rest(), names...)
+		b.window, err = wanted.Window(r.Rest())
 	} else {
-		b.period, err = summary.DecodePeriod(r.Rest(), names...)
+		b.period, err = wanted.Period(r.Rest())
 	}
 	if err != nil {
 		return nil, err

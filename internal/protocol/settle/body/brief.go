@@ -88,8 +88,8 @@ func (f Figures) Lacking(rows []settle.Row, metrics, labels []string) []int {
 	}
 	// Small views that differ are compared series by series, as in selectionFor.
 	places := lacking(len(labels) == 0 || bytes <= batchBytes)
-	if places == nil {
-		return nil
+	if places == nil || rows[0].Cut != (settle.Cut{}) { // Details are of whole rows.
+		return places
 	}
 	leading, supersedes := f.leadingView(rows, omitted, metrics)
 	if !supersedes {

@@ -68,28 +68,43 @@ func encode(b *Body, err error) ([]byte, error) {
 }
 
 // selection is what to keep of rows. No metrics stand for all, and so do no labels.
-type selection struct{ metrics, labels []string }
+type selection struct {
+	metrics, labels []string
+	// byQuarter is set if they are to be added to an hour.
+	byQuarter bool
+}
+
+// allOf selects all of some rows of one period.
+func allOf(rows []settle.Row) selection { return selection{byQuarter: rows[0].Span == settle.Hour} }
 
 // selectionFor leaves out other labels as each of some large rows is decoded. To add up their series first would take tens of megabytes.
 func selectionFor(rows []settle.Row, metrics, labels []string) selection {
 	if bytesOf(rows) <= batchBytes && !slices.ContainsFunc(rows, isBriefOnly) {
 		labels = nil
 	}
-	return selection{metrics, labels}
+	return selection{metrics: metrics, labels: labels}
 }
 
 // decode returns a row's body. One that is malformed, or has epochs outside its period, is taken for one of no node.
 // Its nodes are then owed, and it spoils no other row's figures.
 func (f Figures) decode(row settle.Row, wanted selection) *Body {
 	first, last := f.span(row.Within())
-	if b, err := Decode(row.Body, wanted.metrics...); err == nil && b.liesIn(first, last) && (b.period != nil || row.Span > settle.Minute || row.Level == settle.History) {
-		b.coarsen(wanted.labels)
-		return b
+	isCut := row.Cut != settle.Cut{}
+	b, err := decode(row.Body, summary.Wanted{Names: wanted.metrics, Quarters: wanted.byQuarter || isCut})
+	if err != nil || !b.liesIn(first, last) || b.period == nil && row.Span <= settle.Minute && row.Level != settle.History {
+		if b = (&Body{period: summary.Empty(first)}); row.Span == settle.Day {
+			return &Body{window: summary.Blank(first, last)}
+		}
 	}
-	if row.Span == settle.Day {
-		return &Body{window: summary.Blank(first, last)}
+	if wanted.byQuarter || isCut {
+		b = ByQuarter(b, f.Epochs)
 	}
-	return &Body{period: summary.Empty(first)}
+	if isCut {
+		first, last = f.wantedSpan(row)
+		b = b.cut(summary.Cut{From: int(row.Cut.From), To: int(row.Cut.To), First: first, Last: last})
+	}
+	b.coarsen(wanted.labels)
+	return b
 }
 
 // coarsen keeps only some labels, if any are given. The body must not be shared yet.
@@ -115,7 +130,7 @@ func (b *Body) liesIn(first, last int64) bool {
 func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
 	sum, err := fold(rows, func(row settle.Row) (*Body, error) {
-		b := f.decode(row, selection{})
+		b := f.decode(row, allOf(rows))
 		if b.marks, b.tenure, b.claims = nil, (Tenure{}), nil; row.Level == settle.Process {
 			b.dropNames()
 		} else if row.Level == settle.Region {
@@ -179,6 +194,7 @@ func (b *Body) Split() (parts [settle.Slices][]byte, err error) {
 		if i == 0 || b.own.held[i]+b.live.held[i] > 0 {
 			part := *b
 			part.period, part.own, part.live = b.period.Slice(i), b.own.slice(i), b.live.slice(i)
+			part.quarters = b.quarters.slice(i)
 			parts[i] = part.Bytes()
 		}
 	}
@@ -194,8 +210,12 @@ func (a account) slice(i int) (part account) {
 
 // Join implements settle.Figures.
 func (f Figures) Join(rows []settle.Row) ([]byte, error) {
+	return f.joinPeriods(rows, selection{byQuarter: true})
+}
+
+func (f Figures) joinPeriods(rows []settle.Row, wanted selection) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
-	return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, selection{}), nil },
+	return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, wanted), nil },
 		func(parts []*Body) (*Body, error) { return sumWith(summary.JoinPeriods, parts) }))
 }
 
@@ -210,7 +230,7 @@ func (f Figures) addBookings(rows []settle.Row, wanted selection) (*Body, error)
 // Over implements settle.Figures.
 func (f Figures) Over(rows []settle.Row, metrics []string, labels ...string) ([]byte, error) {
 	if len(rows) == 1 && rows[0].Level == settle.Process && len(metrics)+len(labels) == 0 {
-		return f.Join(rows)
+		return f.joinPeriods(rows, allOf(rows))
 	}
 	bookings := map[settle.Period][]settle.Row{}
 	var periods []settle.Row // Each has its first row.
@@ -231,6 +251,15 @@ func (f Figures) BestOver(periods [][]settle.Row, metrics []string, labels ...st
 	if len(periods) == 1 && periods[0][0].Within().Span == settle.Minute && len(labels) == 0 { // as in each step of a graph
 		return f.Best(periods[0], metrics)
 	}
+	return f.bestOver(periods, selection{metrics: metrics, labels: labels})
+}
+
+// JoinBest implements settle.Figures.
+func (f Figures) JoinBest(periods [][]settle.Row) ([]byte, error) {
+	return f.bestOver(periods, selection{byQuarter: true})
+}
+
+func (f Figures) bestOver(periods [][]settle.Row, asked selection) ([]byte, error) {
 	rivals := map[settle.Key][]settle.Row{}
 	var largest []settle.Row
 	for _, rows := range periods {
@@ -240,14 +269,20 @@ func (f Figures) BestOver(periods [][]settle.Row, metrics []string, labels ...st
 		}
 		rivals[row.Key], largest = rows, append(largest, row)
 	}
-	wanted := selectionFor(largest, metrics, labels)
-	return f.over(largest, bytesOf(largest), labels, func(row settle.Row) (*Body, error) {
+	wanted := selectionFor(largest, asked.metrics, asked.labels)
+	return f.over(largest, bytesOf(largest), asked.labels, func(row settle.Row) (*Body, error) {
 		defer f.Turns.Take(bytesOf(rivals[row.Key]))()
-		best, err := f.best(rivals[row.Key], metrics, labels)
-		if err == nil {
-			best.coarsen(wanted.labels)
+		if row.IsSubtotal() {
+			return f.closed(rivals[row.Key], selection{wanted.metrics, wanted.labels, asked.byQuarter})
 		}
-		return best, err
+		best, err := f.best(rivals[row.Key], asked.metrics, asked.labels)
+		if err != nil {
+			return nil, err
+		}
+		if best.coarsen(wanted.labels); asked.byQuarter {
+			best = ByQuarter(best, f.Epochs)
+		}
+		return best, nil
 	})
 }
 
@@ -256,10 +291,7 @@ func (f Figures) BestOver(periods [][]settle.Row, metrics []string, labels ...st
 func (f Figures) over(periods []settle.Row, bytes int, labels []string, read func(settle.Row) (*Body, error)) ([]byte, error) {
 	sum, err := fold(periods, read, func(parts []*Body) (*Body, error) {
 		defer f.Turns.Take(bytes)()
-		first, last := parts[0].window.First, parts[0].window.Last()
-		for _, part := range parts {
-			first, last = min(first, part.window.First), max(last, part.window.Last())
-		}
+		first, last := spanOf(windowsOf(parts))
 		return join(first, last, parts)
 	})
 	if err != nil {
@@ -274,13 +306,34 @@ func (f Figures) over(periods []settle.Row, bytes int, labels []string, read fun
 
 // join adds up windows of different epochs.
 func join(first, last int64, parts []*Body) (sum *Body, err error) {
+	sum = accounts(parts)
+	sum.window, err = summary.JoinWindows(first, last, windowsOf(parts)...)
+	return sum, err
+}
+
+func windowsOf(parts []*Body) []*summary.Window {
 	windows := make([]*summary.Window, len(parts))
 	for i, part := range parts {
 		windows[i] = part.window
 	}
-	sum = accounts(parts)
-	sum.window, err = summary.JoinWindows(first, last, windows...)
-	return sum, err
+	return windows
+}
+
+// spanOf returns the first and the last epoch of any of some windows.
+func spanOf(windows []*summary.Window) (first, last int64) {
+	first, last = windows[0].First, windows[0].Last()
+	for _, w := range windows {
+		first, last = min(first, w.First), max(last, w.Last())
+	}
+	return first, last
+}
+
+// wantedSpan returns the first and the last epoch of a row's minute, hour or day, or of its cut.
+func (f Figures) wantedSpan(row settle.Row) (first, last int64) {
+	if c := row.Cut; c != (settle.Cut{}) {
+		return f.Epochs.OfMinutes(row.Start/60+settle.QuarterMinutes*int64(c.From), settle.QuarterMinutes*int64(c.To-c.From))
+	}
+	return f.span(row.In(max(row.Span, settle.Minute)))
 }
 
 func (f Figures) span(p settle.Period) (first, last int64) {
@@ -293,7 +346,7 @@ func (f Figures) closed(rows []settle.Row, wanted selection) (*Body, error) {
 	if err != nil {
 		return nil, err
 	}
-	first, last := f.span(rows[0].Period)
+	first, last := f.wantedSpan(rows[0])
 	return sum.closed(rows[0].Level, first, last)
 }
 
@@ -311,7 +364,7 @@ func (b *Body) closed(level settle.Level, first, last int64) (*Body, error) {
 // choose returns the best of the processes' view and the live one. Either may have no period.
 func choose(first, last int64, own, live *Body) (*Body, error) {
 	s, err := summary.Settle(first, last, own.period, live.period)
-	best := &Body{window: s.Window, region: own.region, groups: own.groups, own: own.own, live: live.live, marks: own.marks, tenure: own.tenure, claims: own.claims}
+	best := &Body{window: s.Window, region: own.region, groups: own.groups, own: own.own, live: live.live, marks: own.marks, tenure: own.tenure, claims: own.claims, cutting: own.cutting}
 	best.own.close(first, s.OwnOwed)
 	best.live.close(first, s.LiveOwed)
 	return best, err
@@ -355,7 +408,7 @@ func (f Figures) best(rows []settle.Row, metrics, labels []string) (*Body, error
 	if err != nil {
 		return nil, err
 	}
-	first, last := f.span(rows[0].In(max(rows[0].Span, settle.Minute)))
+	first, last := f.wantedSpan(rows[0])
 	best := own
 	if own.window == nil {
 		best, err = choose(first, last, own, live)
@@ -382,7 +435,7 @@ func larger(first, last int64, kept, since *Body) (*Body, error) {
 	if cmp.Or(cmp.Compare(since.own.total(), best.own.total()), cmp.Compare(best.own.owed, since.own.owed)) > 0 {
 		best.own = since.own // Every slice must choose alike, or their accounts would never match.
 	}
-	best.window, best.groups = w, best.groups|since.groups
+	best.window, best.groups, best.cutting = w, best.groups|since.groups, max(best.cutting, since.cutting)
 	return best, nil
 }
 

@@ -15,6 +15,8 @@ var sections = [...]struct {
 	read   func(*Body, *wire.Reader)
 }{
 	{(*Body).appendAmended, (*Body).readAmended},
+	{(*Body).appendQuarters, (*Body).readQuarters},
+	{(*Body).appendCutting, (*Body).readCutting},
 }
 
 // encodeSections returns a count and then each section's tag and bytes, or nil if the body has no section.
