@@ -110,6 +110,8 @@ type Window struct {
 	WrittenOff int `json:"written_off"`
 	// Amended is how many dated writes, and writes of nodes that were not awaited, those minutes have, of any metric.
 	Amended int64 `json:"amended"`
+	// CountersOnly is set if other kinds of metrics are left out. The window starts or ends inside an hour of UTC that is kept by the minute no longer.
+	CountersOnly bool `json:"counters_only,omitempty"`
 	// Unsettled is set if the settled view could not be read, and says why. The figures are then this node's live answers alone.
 	Unsettled string `json:"unsettled,omitempty"`
 }

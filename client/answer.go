@@ -55,8 +55,16 @@ type Query struct {
 	Top int
 	// Window, up to 35 days, asks for figures over that span, ending with End, Epoch or the newest epoch.
 	Window time.Duration
-	// End makes the window one of whole minutes, which can heal entirely. It is LatestMinute, LatestHour, LatestDay, or from EndAt.
+	// End makes the window one of whole minutes, which can heal entirely. It is LatestMinute, LatestHour, LatestDay, or from EndAt or EndBefore.
 	End End
+	// Start begins a window of whole minutes, which runs up to End, for Window, or else up to the latest whole minute.
+	// Over six hours ago it must be on a quarter-hour, and if that is not an hour of UTC the window has only counters.
+	Start Start
+	// Month is such a window, in place of Start, End and Window. It is ThisMonth, LastMonth, or from MonthOf.
+	Month Month
+	// Zone names the time zone, such as "Asia/Kolkata", of Start, End and Month. A Window or a Step of whole days is then in its days,
+	// which may have 23 or 25 hours. Without it they are of UTC.
+	Zone string
 	// Step has History give the settled view: a window of this length, such as a minute or an hour, for each step of Window.
 	Step time.Duration
 	// Live makes a window the sum of its epochs' live answers, with nothing from the settled view.
@@ -78,7 +86,7 @@ type Query struct {
 // End is where a window ends, as the parameter end= takes it.
 type End string
 
-// The ends of the latest whole minute, hour and day, in UTC.
+// The ends of the latest whole minute, hour and day.
 const (
 	LatestMinute End = "minute"
 	LatestHour   End = "hour"
@@ -87,6 +95,40 @@ const (
 
 // EndAt returns the end at a time, rounded down to a minute. One that is over six hours ago must be on the hour.
 func EndAt(t time.Time) End { return End(strconv.FormatInt(t.Unix(), 10)) }
+
+// EndBefore returns the end at which a date begins.
+func EndBefore(year int, month time.Month, day int) End { return End(StartOn(year, month, day)) }
+
+// Start is where a window starts, as the parameter start= takes it.
+type Start string
+
+// The starts of the current hour, day, week and month. A week starts on Monday.
+const (
+	StartOfHour  Start = "hour"
+	StartOfDay   Start = "day"
+	StartOfWeek  Start = "week"
+	StartOfMonth Start = "month"
+)
+
+// StartAt returns the start at a time, rounded down to a minute.
+func StartAt(t time.Time) Start { return Start(EndAt(t)) }
+
+// StartOn returns the start of a date.
+func StartOn(year int, month time.Month, day int) Start {
+	return Start(time.Date(year, month, day, 0, 0, 0, 0, time.UTC).Format(time.DateOnly))
+}
+
+// Month is a calendar month, as the parameter month= takes it.
+type Month string
+
+// The month so far, and the one before it.
+const (
+	ThisMonth Month = "this"
+	LastMonth Month = "last"
+)
+
+// MonthOf returns a month of a year.
+func MonthOf(year int, month time.Month) Month { return Month(fmt.Sprintf("%04d-%02d", year, month)) }
 
 func (q Query) request(route string) request {
 	r := request{route: route, query: url.Values{}, wait: q.Wait}
@@ -132,8 +174,10 @@ func (q Query) request(route string) request {
 	if q.Window != 0 {
 		r.query.Set("window", q.Window.String())
 	}
-	if q.End != "" {
-		r.query.Set("end", string(q.End))
+	for name, text := range map[string]string{"start": string(q.Start), "end": string(q.End), "month": string(q.Month), "tz": q.Zone} {
+		if text != "" {
+			r.query.Set(name, text)
+		}
 	}
 	if q.Step != 0 {
 		r.query.Set("step", q.Step.String())
@@ -141,7 +185,7 @@ func (q Query) request(route string) request {
 	if q.Live {
 		r.query.Set("settled", "false")
 	}
-	if q.ByRegion || len(q.By) > 0 || q.Match != "" || q.Window != 0 {
+	if q.ByRegion || len(q.By) > 0 || q.Match != "" || q.Window != 0 || q.Start != "" || q.Month != "" {
 		r.wait += gathering
 	}
 	if q.Own {

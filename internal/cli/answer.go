@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"net/url"
 	"slices"
@@ -26,7 +27,7 @@ type answerOptions struct {
 	quantiles, by, match    []string
 	minCoverage, coverageOf string
 	sort, tail, window, end string
-	step                    string
+	step, start, month, tz  string
 	json, watch, settled    bool
 	// tailFrom and tailRows are for the breakdowns that --tail chooses.
 	tailFrom *float64
@@ -51,6 +52,8 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
   peerstat answer request_ms --tail p99 --window 5m
   peerstat answer request_ms --window 5m --le 250
   peerstat answer requests --window 1d --end day
+  peerstat answer requests --window 1d --end day --tz Asia/Kolkata
+  peerstat answer requests --month this --tz America/New_York --by customer
   peerstat answer requests --window 7d --step 1d
   peerstat answer --json --min-coverage 95% --wait 15s`,
 	}
@@ -62,7 +65,10 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 	flags.StringVar(&o.tail, "tail", "", "show the regions, nodes and labels' values that have the readings from this `quantile` up, such as p99; with --by, only those groups")
 	flags.IntVar(&o.query.Top, "top", 0, "only the first `number` of groups")
 	flags.StringVar(&o.window, "window", "", "figures over this `duration`, such as 5m or 7d, up to 35d")
-	flags.StringVar(&o.end, "end", "", "end the window on a whole minute: the latest minute, hour or day, a `time` like 2027-01-08T12:00:00Z, or a time ago like -1d")
+	flags.StringVar(&o.end, "end", "", "end the window on a whole minute: the latest minute, hour, day, week or month, a `time` like 2027-01-08 or 2027-01-08T12:00:00Z, or a time ago like -1d")
+	flags.StringVar(&o.start, "start", "", "start the window with the current hour, day, week or month, or at a `time` as --end takes it; alone, it runs up to the latest whole minute")
+	flags.StringVar(&o.month, "month", "", "figures over a calendar `month`: this, last, or one like 2027-01")
+	flags.StringVar(&o.tz, "tz", "", "the time `zone` of days and months, such as Asia/Kolkata, in place of UTC")
 	flags.StringVar(&o.step, "step", "", "show the window as one answer for each `duration` of whole minutes, such as 1m, 1h or 1d; without --window, the last 60")
 	flags.BoolVar(&o.settled, "settled", true, "take a window's whole minutes from the settled view; --settled=false adds up its epochs' live answers")
 	flags.Float64SliceVar(&o.query.Le, "le", nil, "show the share of readings at or below these `limits`")
@@ -159,16 +165,17 @@ func (o *answerOptions) check() (err error) {
 	if none, err := query.ParseDuration(o.window); o.window != "" && (err != nil || none != 0) {
 		values.Set("window", o.window)
 	}
-	if o.end != "" {
-		values.Set("end", o.end)
+	times := map[string]string{"start": o.start, "end": o.end, "month": o.month, "tz": o.tz, "step": o.step}
+	for name, text := range times {
+		if text != "" {
+			values.Set(name, text)
+		}
 	}
-	if o.step != "" {
-		values.Set("step", o.step)
-	}
-	if o.shown, err = query.Parse(values.Encode(), "end", "step"); err != nil {
+	if o.shown, err = query.Parse(values.Encode(), slices.Sorted(maps.Keys(times))...); err != nil {
 		return fmt.Errorf("--%w", err)
 	}
 	o.query.Window, o.query.End, o.query.Step, o.query.Live = o.shown.Window, client.End(o.end), o.shown.Step, o.shown.Live
+	o.query.Start, o.query.Month, o.query.Zone = client.Start(o.start), client.Month(o.month), o.tz
 	o.query.By, o.query.ByRegion, o.query.Match = o.shown.By, o.shown.ByRegion, o.shown.Matchers()
 	o.query.OfCounted = o.coverageOf == "counted"
 	switch {
@@ -182,6 +189,8 @@ func (o *answerOptions) check() (err error) {
 		return errors.New("--wait cannot be negative")
 	case o.watch && (o.query.Epoch != nil || o.query.After != nil || o.query.Wait != 0 || o.end != ""):
 		return errors.New("--watch shows every new answer, so it takes no --epoch, --after, --end or --wait")
+	case o.shown.IsCalendar() && (o.watch || o.query.Epoch != nil || o.query.After != nil || o.query.Own):
+		return errors.New("--start, --month and --tz show the past, so they take no --watch, --epoch, --after or --own")
 	case o.step != "" && (o.watch || o.query.Epoch != nil || o.query.Wait != 0 || o.query.Own || o.query.Safe || o.minCoverage != "" || o.query.OfCounted):
 		return errors.New("--step shows the past, so it takes no --watch, --epoch, --wait, --own, --safe, --min-coverage or --coverage-of")
 	case o.step != "" && o.explainsTail():
@@ -231,9 +240,14 @@ func (o *answerOptions) follow(ctx context.Context, w io.Writer, agent *client.C
 
 func (o *answerOptions) print(w io.Writer, a api.Answer) error {
 	return output(w, a, o.json, func(s *screen, a api.Answer) {
-		if step := o.query.Step; step > 0 {
-			opened := time.Duration(a.Epoch) * time.Duration(math.Round(a.EpochSeconds*float64(time.Second)))
-			s.linef("From %s", time.Unix(0, 0).Add(opened.Truncate(step)).UTC().Format(time.RFC3339))
+		length := time.Duration(math.Round(a.EpochSeconds * float64(time.Second)))
+		opening := func(epoch int64, every time.Duration) string {
+			return time.Unix(0, 0).Add((time.Duration(epoch) * length).Truncate(every)).In(cmp.Or(o.shown.Zone, time.UTC)).Format(time.RFC3339)
+		}
+		if o.shown.IsCalendar() && a.Window != nil {
+			s.linef("From %s to %s", opening(a.Window.FirstEpoch, time.Minute), opening(a.Epoch+1, time.Minute))
+		} else if o.query.Step > 0 {
+			s.linef("From %s", opening(a.Epoch, o.query.Step))
 		}
 		showAnswer(s, a, o.shown)
 		if o.watch || o.query.Step > 0 {

@@ -31,6 +31,9 @@ func showAnswer(s *screen, a api.Answer, q query.Query) {
 			s.linef("Owed: %s; the window grows if their nodes deliver them", countOf(int(w.Owed), "node-epoch"))
 		}
 		showWaits(s, w)
+		if w.CountersOnly {
+			s.linef("Only counters are shown: other metrics are kept by the hour, and the window cuts an hour of UTC")
+		}
 		if w.Unsettled != "" {
 			s.linef("From this node's live answers alone: %s", w.Unsettled)
 		}

@@ -7,9 +7,11 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"peerstat/api"
 	"peerstat/client"
+	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
 )
 
@@ -19,15 +21,23 @@ const tailRows = 5
 // explainsTail reports whether --tail is to choose the breakdowns.
 func (o *answerOptions) explainsTail() bool { return o.tail != "" && len(o.by) == 0 }
 
+// reach returns how far back the names of an answer's labels are looked for.
+func (o *answerOptions) reach(a api.Answer) time.Duration {
+	if !o.shown.IsCalendar() || a.Window == nil {
+		return o.query.Window
+	}
+	return min(time.Duration((a.AgeSeconds+float64(a.Window.Epochs)*a.EpochSeconds)*float64(time.Second)), query.MaxWindow)
+}
+
 // explainTail follows an answer with the regions, the nodes and the labels' values that make up each of its metrics' tails.
 func (o *answerOptions) explainTail(ctx context.Context, w io.Writer, agent *client.Client, a api.Answer) error {
-	catalog, err := agent.Names(ctx, o.query.Window)
+	catalog, err := agent.Names(ctx, o.reach(a))
 	if err != nil {
 		return err
 	}
 	q := o.query
 	q.After, q.Wait, q.Own, q.Sort, q.SortByTail, q.Tail = nil, 0, false, nil, true, o.tailFrom
-	if q.End == "" {
+	if q.End == "" && !o.shown.IsCalendar() {
 		q.Epoch = &a.Epoch
 	}
 	for i, labels := range []map[string][]string{catalog.Gauges, catalog.Distributions, catalog.Histograms} {

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode"
 
+	"peerstat/internal/base/calendar"
 	"peerstat/internal/figures/match"
 	"peerstat/internal/figures/summary"
 )
@@ -68,11 +69,14 @@ func Parse(raw string, extra ...string) (Query, error) {
 }
 
 func (q *Query) check() error {
+	if err := q.checkCalendar(); err != nil {
+		return err
+	}
 	switch {
 	case q.Epoch != nil && q.After != nil:
 		return errors.New("epoch and after exclude each other: give one")
-	case q.End != nil && q.Step == 0 && (q.Window == 0 || q.Epoch != nil || q.After != nil):
-		return errors.New("end says where a window ends: give it with window, and without epoch or after")
+	case q.End != nil && q.Step == 0 && (q.Window == 0 && q.Start == nil || q.Epoch != nil || q.After != nil):
+		return errors.New("end says where a window ends: give it with window or start, and without epoch or after")
 	case q.Live && (q.Step > 0 || q.Window > time.Hour):
 		return errors.New("settled=false takes a window of up to 1h, and no step, since live answers are kept for an hour")
 	case q.HeldOnly && q.Step > 0:
@@ -138,7 +142,15 @@ func (q *Query) set(name, text string) (err error) {
 			return errors.New("want a duration with its unit, such as 5m or 7d, up to 35d")
 		}
 	case "end":
-		q.End, err = ParseEnd(text)
+		q.End, err = parseBound(text)
+	case "start":
+		q.Start, err = parseBound(text)
+	case "month":
+		q.Month, err = parseMonth(text)
+	case "tz":
+		if q.Zone, err = calendar.Zone(strings.Replace(text, " ", "+", 1)); err != nil || text == "" { // as in Etc/GMT+5
+			return errors.New("want a time zone's name, such as UTC or Asia/Kolkata")
+		}
 	case "step":
 		if q.Step, err = ParseDuration(text); err != nil || q.Step <= 0 || q.Step > MaxWindow || q.Step%time.Minute != 0 {
 			return errors.New("want whole minutes, such as 1m, 1h or 1d")

@@ -21,7 +21,12 @@ type Query struct {
 	// Window is the span over which the figures are taken; 0 is one epoch.
 	Window time.Duration
 	// End, if set, makes the window one of whole minutes that ends there.
-	End *End
+	End *Bound
+	// Start and Month make it such a window too. It then ends with the latest whole minute, unless it has an End, a Window or a month that is over.
+	Start *Bound
+	Month *Month
+	// Zone, if set, is the one whose hours, days and months those and a Window of whole days go by.
+	Zone *time.Location
 	// Step, if not 0, asks for a history of the settled view, with a window of this length for each step of Window.
 	Step time.Duration
 	// Live makes a window the sum of its epochs' live answers, with nothing from the settled view.

@@ -92,7 +92,7 @@ func (n *Node) readWindow(r *read, span recall.Span, then func(past.Figures)) {
 	if !r.ask.Live {
 		lapses = n.past.ReadLapses(span)
 	}
-	n.past.ReadWindow(past.WindowAsk{Span: span, Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion, Live: r.ask.Live, Exact: r.ask.End > 0}, func(f past.Figures, err error) {
+	n.past.ReadWindow(past.WindowAsk{Span: span, Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion, Live: r.ask.Live, Exact: r.ask.End > 0, Cuts: r.ask.Cuts}, func(f past.Figures, err error) {
 		if err != nil {
 			r.done(Result{}, err)
 			return
@@ -109,7 +109,7 @@ func (n *Node) readWindow(r *read, span recall.Span, then func(past.Figures)) {
 func (n *Node) readMinutes(r *read) {
 	n.striping.again = true
 	end, began := int64(r.ask.End/time.Minute), n.now.Wall
-	switch span := n.past.Until(end, r.ask.Window); {
+	switch span := n.past.Until(end, r.ask.Window, r.ask.Cuts); {
 	case span.Last >= n.calendar.open || !n.trusted():
 		r.done(Result{Answer: n.noAnswer(span.Last)}, nil)
 	case r.ask.Step > 0:

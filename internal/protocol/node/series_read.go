@@ -37,6 +37,8 @@ type Ask struct {
 	// End, if not zero, ends a window of whole minutes in place of Epoch. It counts from 1970, and is on a minute.
 	// With a Step, of which both it and Window are multiples, the result is only Steps.
 	End, Step time.Duration
+	// Cuts keeps the ends of such a window where they are, though only counters may be kept by less than the hour there.
+	Cuts bool
 	// Live makes a window the sum of its epochs' live answers, with nothing from the settled view.
 	ByRegion, Live bool
 	// Once keeps the metrics from being fetched ahead in later epochs, as those of other reads are.

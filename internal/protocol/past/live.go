@@ -17,7 +17,7 @@ func (p *Reader) readLive(window WindowAsk, in part, done func(Figures, error)) 
 		ask.Entries = append(ask.Entries, a.Entry)
 	}
 	if len(answers) == 0 {
-		done(Figures{}, errNoEpoch)
+		done(Figures{}, ErrNoEpoch)
 		return
 	}
 	lacks := len(p.History.Lacks(in.Span)) > 0

@@ -42,7 +42,7 @@ func (p *Reader) fetchSettled(ask WindowAsk, from, to, step int64, done func(fet
 			return
 		}
 		asked[shelf], left = true, left+1
-		p.Settled(settle.Query{Shelf: shelf, From: 60 * from, To: 60 * to, Step: 60 * step, Metrics: ask.Metrics, Labels: ask.Labels}, func(rows []settle.Row, err error) {
+		p.Settled(settle.Query{Shelf: shelf, From: 60 * from, To: 60 * to, Step: 60 * step, Metrics: ask.Metrics, Labels: ask.Labels, Cuts: ask.Cuts}, func(rows []settle.Row, err error) {
 			defer end()
 			if all, bytes = append(all, rows...), bytes+fetched(rows).bytes(); bytes > maxBytes || errors.Is(err, settle.ErrTooLarge) {
 				err = ErrTooLarge
@@ -86,6 +86,8 @@ type sheet struct {
 	oneSided bool
 	// regionsLack is set if the regions' rows have less than the fleet's.
 	regionsLack bool
+	// cutting is the highest of the rows'.
+	cutting body.Cutting
 }
 
 func (c piece) sheet(ask WindowAsk) (sheet, error) {
@@ -186,9 +188,10 @@ func (c piece) settledSheet(ask WindowAsk) (s sheet, err error) {
 		if into[row.Slice], err = body.Read(row, c.First, c.Last); err != nil {
 			return s, err
 		}
+		s.cutting = max(s.cutting, into[row.Slice].Cutting())
 	}
 	wanted := summary.SlicesOf(ask.Metrics)
-	s = sheet{regions: map[uint32]*summary.Window{}, names: map[uint32]string{}, oneSided: settle.AnyOneSided(c.rows)}
+	s = sheet{cutting: s.cutting, regions: map[uint32]*summary.Window{}, names: map[uint32]string{}, oneSided: settle.AnyOneSided(c.rows)}
 	if s.fleet, s.proof = fleet.Window(c.First, c.Last, wanted); !ask.rising { // Until then live answers stand in for rows as a matter of course.
 		s.fleet.Owed = max(s.fleet.Owed, s.proof.Lacks)
 	}
@@ -278,12 +281,16 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	var fleets []*summary.Window
 	var debts *summary.Debts
 	var amended int64
+	var cutting body.Cutting
 	regions, names, open := map[uint32][]*summary.Window{}, map[uint32]string{}, ask.rising
 	isUnheard := !open
 	for _, c := range pieces {
 		s, err := c.sheet(ask)
 		if err != nil {
 			return f, err
+		}
+		if cutting = max(cutting, s.cutting); cutting == body.Indivisible {
+			return f, errStoredWhole
 		}
 		if c.essential && c.mayBeStandIns(s, known) {
 			return f, errOutOfReach
@@ -304,15 +311,21 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 			regions[id], names[id] = append(regions[id], w), cmp.Or(names[id], s.names[id], known.names[id])
 		}
 	}
+	if cutting == body.CountersOnly {
+		if err := keepCounters(ask.Metrics, fleets, regions); err != nil {
+			return f, err
+		}
+	}
 	fleet, err := summary.JoinWindows(ask.First, ask.Last, fleets...)
 	if err != nil || !fleet.CountsNodes() && len(fleet.Lowest()) == 0 {
-		return f, cmp.Or(err, errNoEpoch)
+		return f, cmp.Or(err, ErrNoEpoch)
 	}
 	f.Summaries, f.Window = fleet.Summaries(ident.Fleet), Window{
 		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, Partial: fleet.Partial+fleet.Missing > 0,
 		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
 		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open, isUnheard: open && isUnheard && debts == nil, WrittenOff: fleet.WrittenOff, Amended: amended,
 	}
+	f.CountersOnly = cutting == body.CountersOnly
 	f.StripesDiffer = slices.ContainsFunc(pieces, func(c piece) bool { return c.live.StripesDiffer })
 	f.await(debts, known.old)
 	f.takeRows(known.answers, fleet.Counted) // An answer that counts fewer nodes than the window has been healed since.
@@ -334,7 +347,7 @@ func Join(ask WindowAsk, windows ...Figures) (Figures, error) {
 		pieces[i] = piece{part: part{Span: recall.Span{First: w.FirstEpoch, Last: w.FirstEpoch + int64(w.Epochs) - 1}}, live: w}
 	}
 	f, err := figuresOver(ask, pieces, surroundings{})
-	if errors.Is(err, errNoEpoch) {
+	if errors.Is(err, ErrNoEpoch) {
 		return Figures{}, nil
 	}
 	return f, err
@@ -424,7 +437,7 @@ func stepsOver(ask WindowAsk, steps map[int64]piece, known map[int64]surrounding
 		switch f, err := figuresOver(ask, []piece{steps[start]}, known[start]); {
 		case err == nil:
 			all = append(all, f)
-		case !errors.Is(err, errNoEpoch):
+		case !errors.Is(err, ErrNoEpoch):
 			return nil, err
 		}
 	}

@@ -19,10 +19,13 @@ func (p *Reader) Span(last int64, window time.Duration) recall.Span {
 }
 
 // Until returns the epochs of a window of whole minutes that ends at a time, in minutes since 1970. It is empty if no epoch opens in them.
-func (p *Reader) Until(end int64, window time.Duration) recall.Span {
-	minutes := int64((window + time.Minute - 1) / time.Minute)
-	first, last := p.Epochs.OfMinutes(end-minutes, minutes)
-	return p.kept(recall.Span{First: first, Last: last})
+// Unless it cuts hours, it starts with the hour where minutes are no longer kept.
+func (p *Reader) Until(end int64, window time.Duration, cuts bool) recall.Span {
+	in := p.spanOf(end-int64((window+time.Minute-1)/time.Minute), end)
+	if cuts {
+		return in
+	}
+	return p.kept(in)
 }
 
 func (p *Reader) kept(in recall.Span) recall.Span {
@@ -37,12 +40,14 @@ func (p *Reader) FirstMinute() int64 { return int64((p.Now.Wall - settle.Minutes
 
 // wholeMinutes returns the first minute all of whose epochs are in a span, and the one after the last.
 func (p *Reader) wholeMinutes(in recall.Span) (from, to int64) {
-	// With long epochs, the minutes between two are empty. A span takes those that follow it, so that it can end on an hour.
+	// With long epochs, the minutes between two are empty. A span takes those that follow it, so that it can end on an hour or a quarter.
 	from, to = p.Epochs.MinuteOf(in.First), p.Epochs.MinuteOf(in.Last+1)
 	if p.Epochs.MinuteOf(in.First-1) == from {
 		from++
 	} else if hour := from - from%60; p.Epochs.MinuteOf(in.First-1) < hour {
 		from = hour
+	} else if quarter := from - from%settle.QuarterMinutes; p.Epochs.MinuteOf(in.First-1) < quarter {
+		from = quarter
 	}
 	return from, max(to, from)
 }

@@ -36,7 +36,7 @@ func (p *Reader) fetchStated(ask WindowAsk, c *piece, done func()) {
 		done()
 		return
 	}
-	p.fetchCounts(from, min(next, c.to), func(first *summary.Window) {
+	p.fetchCounts(ask, from, min(next, c.to), func(first *summary.Window) {
 		if first != nil && first.MostExpected >= p.Expect {
 			if from = next; from >= c.to {
 				c.stated = new(summary.Window)
@@ -46,7 +46,7 @@ func (p *Reader) fetchStated(ask WindowAsk, c *piece, done func()) {
 			done()
 			return
 		}
-		p.fetchCounts(from, c.to, func(counts *summary.Window) {
+		p.fetchCounts(ask, from, c.to, func(counts *summary.Window) {
 			c.stated = counts
 			done()
 		})
@@ -54,8 +54,8 @@ func (p *Reader) fetchStated(ask WindowAsk, c *piece, done func()) {
 }
 
 // fetchCounts gives done whom the keepers count in some minutes, or nil if that is nobody or cannot be had.
-func (p *Reader) fetchCounts(from, to int64, done func(*summary.Window)) {
-	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * from, To: 60 * to, Metrics: noMetric}, func(rows []settle.Row, err error) {
+func (p *Reader) fetchCounts(ask WindowAsk, from, to int64, done func(*summary.Window)) {
+	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * from, To: 60 * to, Metrics: noMetric, Cuts: ask.Cuts}, func(rows []settle.Row, err error) {
 		var counts *summary.Window
 		if in := p.spanOf(from, to); err == nil && len(rows) > 0 {
 			if b, err := body.Read(rows[0], in.First, in.Last); err == nil && b.CountsNodes() {

@@ -18,7 +18,8 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-var errNoEpoch = errors.New("no epoch of it has an answer or a settled figure")
+// ErrNoEpoch is the result of a window of which nothing is known.
+var ErrNoEpoch = errors.New("no epoch of it has an answer or a settled figure")
 
 // WindowAsk says which window to read.
 type WindowAsk struct {
@@ -31,6 +32,8 @@ type WindowAsk struct {
 	ByRegion, Live bool
 	// Exact is set for a window of whole minutes, which has no ends.
 	Exact bool
+	// Cuts is as in settle.Query. If an hour is cut, the window has only its counters.
+	Cuts bool
 	// rising is what isRising said as the read began.
 	rising bool
 	// doubted is as in part.
@@ -60,6 +63,8 @@ type Window struct {
 	WrittenOff int
 	// Amended is as in body.Proof.
 	Amended int64
+	// CountersOnly is set if it has no other kind of metric, since it cuts an hour whose minutes are gone.
+	CountersOnly bool
 	// Open is set while a later read may have more.
 	Open bool
 	// isUnheard is set if it is open only since no node has said anything of any of its epochs.
@@ -150,7 +155,7 @@ func (p *Reader) share(ask WindowAsk, done func(Figures, error), read func(done 
 	for _, a := range p.answers(ask.Span) {
 		live.Entries = append(live.Entries, a.Entry)
 	}
-	key := ident.Mix(live.hash()+xxhash.Sum64(fmt.Appendf(nil, "%q %t", ask.Labels, ask.rising)), uint64(ask.First), uint64(ask.Last))
+	key := ident.Mix(live.hash()+xxhash.Sum64(fmt.Appendf(nil, "%q %t %t", ask.Labels, ask.rising, ask.Cuts)), uint64(ask.First), uint64(ask.Last))
 	switch w := p.windows[key]; {
 	case w == nil && len(p.windows) < maxReads:
 		w = &sharedWindow{waiters: []func(Figures, error){done}}
@@ -309,7 +314,7 @@ func (p *Reader) fallBack(ask WindowAsk, why error, done func(Figures, error)) {
 	}
 	whole := part{Span: ask.Span, open: true, owed: max(p.owedBy(p.spanOf(from, to)), 1)}
 	p.readParts(ask, []part{whole}, why.Error(), func(f Figures, err error) {
-		if errors.Is(err, errNoEpoch) {
+		if errors.Is(err, ErrNoEpoch) {
 			err = why
 		}
 		done(f, err)
@@ -452,8 +457,8 @@ func (p *Reader) readParts(ask WindowAsk, parts []part, unsettled string, done f
 			if pieces[i].live = f; errors.Is(err, ErrTooLarge) || errors.Is(err, recall.ErrBusy) {
 				failure = err
 			}
-			pieces[i].live.lostEpochs = f.lostEpochs || err != nil && !errors.Is(err, errNoEpoch)
-			pieces[i].open = pieces[i].open || f.Open || err != nil && (!errors.Is(err, errNoEpoch) || len(p.History.Lacks(part.Span)) > 0)
+			pieces[i].live.lostEpochs = f.lostEpochs || err != nil && !errors.Is(err, ErrNoEpoch)
+			pieces[i].open = pieces[i].open || f.Open || err != nil && (!errors.Is(err, ErrNoEpoch) || len(p.History.Lacks(part.Span)) > 0)
 			end()
 		})
 	}

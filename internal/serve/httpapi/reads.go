@@ -73,7 +73,7 @@ func (s *Server) lookUp(ctx context.Context, q query.Query) (render.Page, error)
 }
 
 func (s *Server) answer(w http.ResponseWriter, r *http.Request) {
-	q, ok := s.parse(w, r, "epoch", "end", "wait", "after", "safe", "min_coverage", "coverage_of", "region_counts", "own", "held_only")
+	q, ok := s.parse(w, r, "epoch", "start", "end", "month", "tz", "wait", "after", "safe", "min_coverage", "coverage_of", "region_counts", "own", "held_only")
 	if !ok {
 		return
 	}

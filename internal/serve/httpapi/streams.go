@@ -143,7 +143,7 @@ func (s *Server) event(ctx context.Context, result agent.Result, q query.Query) 
 
 // history streams its reply, so that an hour of large answers is never in memory at once.
 func (s *Server) history(w http.ResponseWriter, r *http.Request) {
-	q, ok := s.parse(w, r, "after", "limit", "held_only", "step", "end")
+	q, ok := s.parse(w, r, "after", "limit", "held_only", "step", "start", "end", "month", "tz")
 	if !ok || !s.queue(w, r, s.fetches, 1) {
 		return
 	}
@@ -152,8 +152,8 @@ func (s *Server) history(w http.ResponseWriter, r *http.Request) {
 		s.steps(w, r, q)
 		return
 	}
-	if q.End != nil {
-		s.refuse(w, http.StatusBadRequest, "http_bad_request", "a history takes end only with step")
+	if q.End != nil || q.IsCalendar() {
+		s.refuse(w, http.StatusBadRequest, "http_bad_request", "a history takes start, month, tz or end only with step")
 		return
 	}
 	after := int64(-1)

@@ -208,6 +208,7 @@ func filledEpochs(r reading) map[summary.Key]int {
 func addWindow(out *api.Answer, r agent.Result) {
 	w, over := r.Window, r.Figures.Summaries[0]
 	out.Window = &api.Window{FirstEpoch: w.FirstEpoch, Epochs: w.Epochs, MissingEpochs: w.MissingEpochs, Owed: w.Owed, WrittenOff: w.WrittenOff, Amended: w.Amended, Unsettled: w.Unsettled}
+	out.Window.CountersOnly = w.CountersOnly
 	if w.Debts != nil {
 		waiting := &api.Waiting{Count: max(w.Debts.Count(), len(w.WaitingFor)), Nodes: []api.Awaited{}}
 		for _, id := range w.WaitingFor[:min(len(w.WaitingFor), node.MaxNamed)] {

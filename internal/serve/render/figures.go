@@ -2,6 +2,7 @@ package render
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"peerstat/api"
@@ -21,14 +22,14 @@ func (v *View) UseEpoch(ctx context.Context, q query.Query, use func(agent.Resul
 		}
 	}
 	if ctx.Err() != nil { // A fetch would go on without its reader.
-		return &UnavailableError{a, "peers did not reply in time"}
+		return &UnavailableError{a, errors.New("peers did not reply in time")}
 	}
 	return v.read(ctx, q, func(r reading) error {
 		switch {
 		case r.Total == nil:
 			return Unavailable(r.Answer)
 		case fewestCounted(r.Figures) == 0:
-			return &UnavailableError{r.Answer, fromNoNode}
+			return &UnavailableError{r.Answer, errors.New(fromNoNode)}
 		}
 		return use(r.Result)
 	})
@@ -50,4 +51,4 @@ func Build(ctx context.Context, r agent.Result, q query.Query) (api.Answer, erro
 }
 
 // Unavailable returns why an answer has no figures.
-func Unavailable(a agent.Answer) error { return &UnavailableError{a, a.Reason} }
+func Unavailable(a agent.Answer) error { return &UnavailableError{a, errors.New(a.Reason)} }

@@ -33,7 +33,7 @@ type windowKey struct {
 	first, owed, amended                                         int64
 	unsettled, waiting                                           string
 	epochs, missing, counted, expected, mostExpected, writtenOff int
-	partial                                                      bool
+	partial, countersOnly                                        bool
 }
 
 type link struct {
@@ -49,7 +49,7 @@ func keyOf(r reading, q query.Query) key {
 		if w.Debts != nil {
 			waiting = fmt.Sprintf("%d %q", w.Debts.Count(), w.WaitingFor)
 		}
-		k.window = windowKey{w.FirstEpoch, w.Owed, w.Amended, w.Unsettled, waiting, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.WrittenOff, w.Partial}
+		k.window = windowKey{w.FirstEpoch, w.Owed, w.Amended, w.Unsettled, waiting, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.WrittenOff, w.Partial, w.CountersOnly}
 	} else {
 		summaries = summaries[1:] // the digest stands for the headline
 	}

@@ -3,6 +3,7 @@ package render
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -32,7 +33,7 @@ func (v *View) Names(ctx context.Context, window time.Duration) (text []byte, er
 	hasWindow := window > 0 && v.agent.Latest().Total != nil // It may have dated writes, and older ones.
 	list := func(r reading) error {
 		if r.Total == nil && (len(answers) > 0 || hasWindow) {
-			return &UnavailableError{r.Answer, "the names are not available: " + r.Reason}
+			return &UnavailableError{r.Answer, errors.New("the names are not available: " + r.Reason)}
 		}
 		return v.large.inTurn(waiting, func() error {
 			c := newCatalog()

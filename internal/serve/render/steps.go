@@ -2,10 +2,12 @@ package render
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
+	"peerstat/internal/protocol/past"
 )
 
 // A history by steps is read a batch at a time. Each has up to maxBatch steps, and about batchBytes of figures as they would be encoded.
@@ -23,6 +25,9 @@ func (v *View) closedUntil() time.Duration {
 // ReadSteps calls each with a page of the settled view for every step of q that has figures, oldest first, until it fails.
 // The page is released afterwards. The error is that one, or one that Read may return.
 func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) error) error {
+	if q.HasLocalSteps() {
+		return v.readLocalSteps(ctx, q, each)
+	}
 	from, to, err := q.Steps(v.closedUntil())
 	if q.After != nil { // No epoch is that late, and the product must not overflow.
 		length := v.agent.Latest().Length
@@ -41,6 +46,21 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 	})
 }
 
+// readLocalSteps reads each step as a window of its own, since they differ in length.
+func (v *View) readLocalSteps(ctx context.Context, q query.Query, each func(Page) error) error {
+	steps, err := q.LocalSteps(v.closedUntil())
+	for i := 0; i < len(steps) && err == nil; i++ {
+		var page Page
+		if page, err = v.Read(ctx, steps[i]); err == nil {
+			err = each(page)
+			page.Release()
+		} else if errors.Is(err, past.ErrNoEpoch) {
+			err = nil
+		}
+	}
+	return err
+}
+
 func (v *View) readSteps(ctx context.Context, q query.Query, from, to time.Duration, each func(reading) error) (err error) {
 	q.ByRegion = v.needsRegions(ctx, q)
 	for batch := firstBatch; err == nil && from < to; {
@@ -49,7 +69,7 @@ func (v *View) readSteps(ctx context.Context, q query.Query, from, to time.Durat
 		ask := agent.Ask{Metrics: q.Candidates(), Labels: q.Labels(), End: from, Window: span, Step: q.Step, ByRegion: q.ByRegion, Once: true}
 		err = v.gatherAndUse(ctx, q, ask, agent.Answer{}, settledCost, func(r reading) error {
 			if r.Reason != "" {
-				return &UnavailableError{r.Answer, r.Reason}
+				return &UnavailableError{r.Answer, errors.New(r.Reason)}
 			}
 			for _, step := range r.Steps {
 				if err := each(reading{Result: step, claimed: r.claimed}); err != nil {

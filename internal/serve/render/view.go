@@ -87,10 +87,11 @@ type reading struct {
 type UnavailableError struct {
 	// Answer is the epoch's, without those figures.
 	Answer agent.Answer
-	reason string
+	reason error
 }
 
-func (e *UnavailableError) Error() string { return e.reason }
+func (e *UnavailableError) Error() string { return e.reason.Error() }
+func (e *UnavailableError) Unwrap() error { return e.reason }
 
 // Headline returns the node's answer for q's epoch, without fetching any figures.
 func (v *View) Headline(q query.Query) agent.Answer {
@@ -114,6 +115,10 @@ func (v *View) MayYetHave(r agent.Result) bool {
 
 // read calls use with the figures that q asks for, which it fetches if need be.
 func (v *View) read(ctx context.Context, q query.Query, use func(reading) error) error {
+	end, err := v.endOf(&q)
+	if err != nil {
+		return err
+	}
 	q.ByRegion = v.needsRegions(ctx, q)
 	q.ByNode, q.Regions = false, nil // They matter only to use.
 	a := v.Headline(q)
@@ -123,11 +128,8 @@ func (v *View) read(ctx context.Context, q query.Query, use func(reading) error)
 	}
 	cost := 0
 	switch {
-	case q.End != nil:
-		var err error
-		if ask.End, err = q.End.Until(v.closedUntil()); err != nil {
-			return err
-		}
+	case end > 0:
+		ask.End, ask.Cuts = end, q.IsCalendar() && (end%time.Hour != 0 || q.Window%time.Hour != 0)
 		a, cost = v.agent.Answer(int64((ask.End-1)/a.Length)), settledCost
 	case a.Total == nil && (q.Epoch == nil || q.HeldOnly):
 		return use(reading{Result: agent.Result{Answer: a}})
@@ -137,6 +139,19 @@ func (v *View) read(ctx context.Context, q query.Query, use func(reading) error)
 		cost = v.costOfRead(ctx, a, q)
 	}
 	return v.gatherAndUse(ctx, q, ask, a, cost, use)
+}
+
+// endOf returns where a window of whole minutes ends, or zero for any other read. It gives a calendar query its Window.
+func (v *View) endOf(q *query.Query) (time.Duration, error) {
+	switch {
+	case q.IsCalendar():
+		from, to, err := q.Bounds(v.closedUntil())
+		q.Window = to - from
+		return to, err
+	case q.End != nil:
+		return q.End.Until(v.closedUntil())
+	}
+	return 0, nil
 }
 
 // gatherAndUse calls use with the result of an ask that takes so many bytes. The answer is that of its epoch, for an error to show.
@@ -160,11 +175,14 @@ func (v *View) gatherAndUse(ctx context.Context, q query.Query, ask agent.Ask, a
 	if errors.Is(err, past.ErrTooLarge) {
 		return fmt.Errorf("%w: %w", query.ErrTooLarge, err)
 	}
+	if errors.Is(err, past.ErrCut) {
+		return fmt.Errorf("%w: %w", query.ErrSpan, err)
+	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		err = errors.New("it was not fetched and added up in time: the nodes that have it are busy or out of reach, or it has too many series")
 	}
 	if err != nil {
-		return &UnavailableError{a, fmt.Sprintf("%s not available: %v", what, err)}
+		return &UnavailableError{a, fmt.Errorf("%s not available: %w", what, err)}
 	}
 	defer r.claimed.Release()
 	r.Final = r.Final && !v.MayYetHave(r.Result)
@@ -297,7 +315,7 @@ func (v *View) Query(ctx context.Context, q query.Query) (answer api.Answer, err
 	})
 	if failed, ok := errors.AsType[*UnavailableError](err); ok && ctx.Err() == nil {
 		failed.Answer.Final = false
-		return refused(failed.Answer, failed.reason), nil
+		return refused(failed.Answer, failed.Error()), nil
 	}
 	return answer, err
 }
