@@ -37,6 +37,8 @@ const (
 	treeHours
 	readHours
 	readDays
+	// monthEnds are the readers' hours of a month's first and last day, in which the months of all time zones begin.
+	monthEnds
 	classes
 )
 
@@ -51,6 +53,8 @@ func (k Key) class() class {
 		return finalAnswers
 	case k.Span == Day:
 		return readDays
+	case k.Span == Hour && isRead && time.Unix(k.Start+Day.Seconds(), 0).UTC().Day() <= 2:
+		return monthEnds
 	case k.Span == Hour && isRead:
 		return readHours
 	case k.Span == Hour:
@@ -70,7 +74,7 @@ type pool struct {
 var (
 	minutePool  = &pool{[]class{liveEpochs, treeMinutes, readMinutes, finalAnswers}, 4}
 	treePool    = &pool{[]class{treeHours}, 1}
-	historyPool = &pool{[]class{readHours, readDays}, 3}
+	historyPool = &pool{[]class{readHours, readDays, monthEnds}, 3}
 )
 
 // eviction is the rows of some classes that end by a time, in seconds since 1970.
@@ -87,15 +91,17 @@ type eviction struct {
 func (s *Service) evictions() []eviction {
 	ago := func(age time.Duration) Period { return Period{Start: int64((s.Now.Wall - age) / time.Second)} }
 	minutes, now, settled := []class{liveEpochs, treeMinutes, readMinutes}, ago(0).Start, ago(freshFor)
+	closedDays := Period{Start: int64((s.agedTo() - LateFor) / time.Second)}.In(Day).Start
 	return []eviction{
 		{classes: minutes, until: ago(recentFor).Start},
-		{classes: []class{readHours}, until: Period{Start: int64((s.agedTo() - LateFor) / time.Second)}.In(Day).Start},
+		{classes: []class{readHours}, until: closedDays},
 		{classes: minutes, until: settled.In(Hour).Start, pool: minutePool},
 		{classes: []class{liveEpochs}, until: settled.Start, pool: minutePool},
 		{classes: []class{treeMinutes}, until: settled.Start, pool: minutePool, loses: true},
 		{classes: minutePool.classes, until: now, pool: minutePool, loses: true},
 		{classes: treePool.classes, until: now, pool: treePool, loses: true},
-		{classes: []class{treeHours, readHours, readDays}, until: now, pool: historyPool, loses: true},
+		{classes: []class{monthEnds}, until: closedDays, pool: historyPool, loses: true},
+		{classes: []class{treeHours, readHours, readDays, monthEnds}, until: now, pool: historyPool, loses: true},
 	}
 }
 

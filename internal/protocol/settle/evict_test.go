@@ -76,6 +76,40 @@ func TestMinutesThatAnHourHasAreEvictedBeforeOlderDays(t *testing.T) {
 	}
 }
 
+// The month begins at 18:30 in Kolkata, and at 05:00 in New York.
+func TestTheHoursAroundAMonthsStartOutlastOtherOldHours(t *testing.T) {
+	f := newFleet(t, 35, 3)
+	february := time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC).Unix()
+	var hours []int64
+	for _, hour := range []int64{-30, -6, 5, 30} {
+		hours = append(hours, february+hour*Hour.Seconds())
+		f.skip(time.Duration(hours[len(hours)-1])*time.Second - f.now.Wall)
+		f.busyMinutes(1, 100, func() {})
+		f.run(time.Minute)
+	}
+	f.skip(10 * day)
+	f.run(keepLateFor + time.Minute)
+	wantWrites := func(want ...int) {
+		t.Helper()
+		for i, hour := range hours {
+			if got := len(f.nodes[0].window(hour, hour+Hour.Seconds())); got != want[i] {
+				t.Errorf("hour %d has %d writes; want %d", i, got, want[i])
+			}
+		}
+		f.nodes[0].expect(nil)
+	}
+	shrinkTo := func(kept ...class) {
+		for _, n := range f.nodes {
+			n.store.Ceiling = n.service.measure(nil).of(kept...)
+		}
+		f.run(time.Minute)
+	}
+	shrinkTo(readDays, monthEnds)
+	wantWrites(0, 300, 300, 0)
+	shrinkTo(readDays)
+	wantWrites(0, 0, 0, 0)
+}
+
 func TestAFloodOfMinutesEvictsNoOlderDayAndIsReportedFirst(t *testing.T) {
 	f, old := fleetWithDays(t, 100_000)
 	n, rooms := f.nodes[0], []Room{}
