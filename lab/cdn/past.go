@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,9 +18,9 @@ import (
 )
 
 // Dated writes reach back only six days, so a month is made by putting rows into a lone agent's folder.
-// Each hour has the same requests, in its first epoch. They are enough to give its rows as many series as a busy hour's have.
+// Each hour has the same requests, in the first epochs of its quarters. They are enough to give its rows as many series as a busy hour's have.
 
-const pastLeaves, requestsPerLeaf = 4, 250_000
+const requestsPerQuarter, epochsPerQuarter = 250_000, int64(settle.QuarterMinutes * time.Minute / epoch)
 
 var figures = body.Figures{Epochs: clock.Epochs{Length: epoch}}
 
@@ -30,15 +31,15 @@ func (f *fleet) storePast(a *agent, dir string, days int) error {
 		return errors.New("the agent has made no folder for its rows")
 	}
 	var leaves []*summary.Summary
-	hour := newTally()
-	for range pastLeaves {
-		requests := a.traffic.next(requestsPerLeaf)
+	var quarters [summary.Quarters]*tally
+	for i := range quarters {
+		requests := a.traffic.next(requestsPerQuarter)
 		leaf, err := leafOf(requests, a.region)
 		if err != nil {
 			return err
 		}
-		leaves = append(leaves, leaf)
-		hour.add(a.region, requests)
+		leaves, quarters[i] = append(leaves, leaf), newTally()
+		quarters[i].add(a.region, requests)
 	}
 	store := rowstore.Open(folders[0], 0, func(error) {}) // Sync and Close return the same errors.
 	var all errgroup.Group
@@ -46,7 +47,9 @@ func (f *fleet) storePast(a *agent, dir string, days int) error {
 	for ago := range int64(days) {
 		day := settle.Period{Start: time.Now().Unix() - (ago+1)*settle.Day.Seconds()}.In(settle.Day)
 		for start := day.Start; start < day.End(); start += settle.Hour.Seconds() {
-			f.ledger.epochs[start/int64(epoch/time.Second)] = hour
+			for i, quarter := range quarters {
+				f.ledger.epochs[start/int64(epoch/time.Second)+int64(i)*epochsPerQuarter] = quarter
+			}
 		}
 		all.Go(func() error { return errors.Join(storeDay(store, day, leaves, a.region), store.Sync()) })
 	}
@@ -77,17 +80,19 @@ func storeDay(store *rowstore.Store, day settle.Period, leaves []*summary.Summar
 		store.Put(row)
 	}
 	for hour := day.In(settle.Hour); hour.Start < day.End(); hour.Start = hour.End() {
-		slices, err := hourOf(hour, leaves, region)
-		for slice := 0; slice < len(slices) && err == nil; slice++ {
-			if slices[slice] == nil {
+		minutes, err := minutesOf(hour, leaves, region)
+		for slice := 0; slice < len(minutes) && err == nil; slice++ {
+			if minutes[slice] == nil {
 				continue
 			}
 			source := settle.Source{Level: settle.Region, ID: ident.ID{Region: ident.RegionOf(region)}, Slice: uint8(slice)}
-			regional := settle.Row{Key: settle.Key{Source: source, Period: hour}, Weight: settle.OnTime, Body: slices[slice]}
+			regional := settle.Row{Key: settle.Key{Source: source, Period: hour}, Weight: settle.OnTime}
 			group, fleet, best := above(regional), above(above(regional)), above(above(above(regional)))
-			if group.Body, err = figures.Add([]settle.Row{regional}); err == nil {
-				fleet.Body = group.Body
-				best.Body, err = figures.Over([]settle.Row{fleet}, nil)
+			if regional.Body, err = figures.Join(minutes[slice]); err == nil {
+				group.Body, err = figures.Add([]settle.Row{regional})
+			}
+			if fleet.Body = group.Body; err == nil {
+				best.Body, err = figures.JoinBest(slices.Collect(slices.Chunk(minutes[slice], 1)))
 			}
 			if time.Since(time.Unix(day.Start, 0)) < settle.OpenFor {
 				store.Put(group)
@@ -122,16 +127,21 @@ func above(row settle.Row) settle.Row {
 	return row
 }
 
-func hourOf(hour settle.Period, leaves []*summary.Summary, region string) (slices [settle.Slices][]byte, err error) {
-	var parts []*body.Body
-	for _, leaf := range leaves {
+// minutesOf returns, for each slice, the rows of the first minutes of an hour's quarters.
+func minutesOf(hour settle.Period, leaves []*summary.Summary, region string) (minutes [settle.Slices][]settle.Row, err error) {
+	for i, leaf := range leaves {
 		dated := *leaf
-		dated.Epoch = hour.Start / int64(epoch/time.Second)
-		parts = append(parts, body.Counted(&dated, body.Place{Region: region, Expected: len(leaves), ExpectedHere: len(leaves)}))
+		dated.Epoch = hour.Start/int64(epoch/time.Second) + int64(i)*epochsPerQuarter
+		bodies, err := body.Counted(&dated, body.Place{Region: region, Expected: 1, ExpectedHere: 1}).Split()
+		if err != nil {
+			return minutes, err
+		}
+		for slice, encoded := range bodies {
+			if encoded != nil {
+				key := settle.Key{Source: settle.Source{Level: settle.Fleet, Slice: uint8(slice)}, Period: settle.MinuteOf(figures.Epochs, dated.Epoch)}
+				minutes[slice] = append(minutes[slice], settle.Row{Key: key, Body: encoded})
+			}
+		}
 	}
-	sum, err := body.Sum(parts...)
-	if err != nil {
-		return slices, err
-	}
-	return sum.Split()
+	return minutes, nil
 }

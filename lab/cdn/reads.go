@@ -48,6 +48,15 @@ func (r *round) run(dashboard []string) {
 			r.readWindow(read[0], read[1], window)
 		}
 	}
+	calendars := []string{"month=this&tz=Asia/Kolkata"}
+	if *days > 1 {
+		calendars = append(calendars, "window=1d&end=day&tz=Asia/Kathmandu")
+	}
+	for _, window := range calendars {
+		for _, label := range []string{"", "status", "region", "customer"} {
+			r.readWindow("requests", label, window)
+		}
+	}
 	r.readWithCommand()
 	r.readIncrease()
 	r.readCustomers()
