@@ -19,7 +19,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-const quarterHour = 15 * time.Minute
+const oneQuarter = 15 * time.Minute
 
 // tills are shops whose epochs last a minute, with a ledger of what they have sold in each.
 type tills struct {
@@ -70,10 +70,10 @@ func (s *tills) between(from, to time.Duration) (ask node.Ask, sum float64) {
 // wantQuarters demands exact and final counters of every run of quarter-hours up to some time after the opening.
 func (s *tills) wantQuarters(until time.Duration, countersOnly bool) {
 	s.t.Helper()
-	for from := time.Duration(0); from < until; from += quarterHour {
-		for to := from + quarterHour; to <= until; to += quarterHour {
+	for from := time.Duration(0); from < until; from += oneQuarter {
+		for to := from + oneQuarter; to <= until; to += oneQuarter {
 			ask, sum := s.between(from, to)
-			machine := int((from+to)/quarterHour) % len(s.all)
+			machine := int((from+to)/oneQuarter) % len(s.all)
 			r, isCut := s.salesOn(machine, ask), countersOnly && (from%time.Hour != 0 || to%time.Hour != 0)
 			wait, _ := r.Figures.Metric(summary.Distribution, "wait")
 			if r.err != nil || !r.Final || r.Status != node.Converged || r.Window.Epochs != int((to-from)/time.Minute) || r.Window.CountersOnly != isCut || (wait == nil) != isCut {
@@ -96,9 +96,9 @@ func TestCountersAreExactByTheQuarterHourThroughACutAndBackfills(t *testing.T) {
 	s.backdate(1, 75*time.Minute, 2000)
 	s.until(s.Now() + settle.MinutesFor + 20*time.Minute)
 
-	ask, sum := s.between(0, quarterHour)
+	ask, sum := s.between(0, oneQuarter)
 	s.wantFinal(0, ask, sum)
-	ask, sum = s.between(quarterHour, 90*time.Minute)
+	ask, sum = s.between(oneQuarter, 90*time.Minute)
 	if r := s.salesOn(0, ask); r.err != nil || r.Final || r.Window.Owed == 0 || r.least >= sum {
 		t.Errorf("inside the cut the window has %v, of %v", r, sum)
 	}
@@ -113,7 +113,7 @@ func TestCountersAreExactByTheQuarterHourThroughACutAndBackfills(t *testing.T) {
 	s.until(s.Now() + 2*time.Hour) // The bookings have been rolled into one.
 	s.wantQuarters(2*time.Hour, true)
 
-	ask, _ = s.between(quarterHour, 2*time.Hour)
+	ask, _ = s.between(oneQuarter, 2*time.Hour)
 	if ask.Metrics = []string{"c0", "wait"}; !errors.Is(s.salesOn(0, ask).err, past.ErrCut) {
 		t.Errorf("a distribution of part of an hour gives %v", s.salesOn(0, ask))
 	}
@@ -130,7 +130,7 @@ func TestQuarterHoursComeFromMinutesUntilThoseAreEvicted(t *testing.T) {
 	}
 	s.trade(140*time.Minute, s.all...)
 	s.wantQuarters(time.Hour, true)
-	ask, sum := s.between(quarterHour, 200*time.Minute)
+	ask, sum := s.between(oneQuarter, 200*time.Minute)
 	s.wantFinal(0, ask, sum)
 }
 
@@ -147,11 +147,11 @@ func TestAnHourOfTheLastReleaseIsReadWholeAndNotCut(t *testing.T) {
 	disks[0].Put(settle.Row{Key: key, Weight: 2, Body: encoded})
 	s := openShops(t, func(m int, c *node.Config) { c.Rows = &disks[m] }, 2)
 	s.until(s.Now() + 3*time.Minute)
-	r := s.salesOn(1, node.Ask{End: hour + 5*quarterHour, Window: 6 * quarterHour, Cuts: true, Once: true})
+	r := s.salesOn(1, node.Ask{End: hour + 5*oneQuarter, Window: 6 * oneQuarter, Cuts: true, Once: true})
 	if m, _ := r.Figures.Metric(summary.Counter, "old"); m == nil || m.Sum() != 14 {
 		t.Errorf("a window around the hour has %v and %+v", r, m)
 	}
-	r = s.salesOn(1, node.Ask{End: hour + time.Hour, Window: 2 * quarterHour, Cuts: true, Once: true})
+	r = s.salesOn(1, node.Ask{End: hour + time.Hour, Window: 2 * oneQuarter, Cuts: true, Once: true})
 	if !errors.Is(r.err, past.ErrCut) || !strings.Contains(r.err.Error(), "earlier release") {
 		t.Errorf("half of the hour gives %v", r)
 	}

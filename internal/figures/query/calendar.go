@@ -9,8 +9,8 @@ import (
 	"peerstat/internal/base/calendar"
 )
 
-// quarterHour is the finest time by which counters are kept for all of MaxWindow. Every zone's days begin on one.
-const quarterHour = 15 * time.Minute
+// A quarter of an hour is the finest time by which counters are kept for all of MaxWindow. Every zone's days begin on one.
+const quarter = 15 * time.Minute
 
 // Month is a calendar month. The zero value is the current one.
 type Month struct {
@@ -71,7 +71,7 @@ func (q Query) Bounds(now time.Duration) (from, to time.Duration, err error) {
 	case q.Start == nil:
 		to = end.at(at)
 		from = q.moved(to, -q.Window)
-		if from < now-minutesFor && (end.isFloating() || from%quarterHour != 0) {
+		if from < now-minutesFor && (end.isFloating() || from%quarter != 0) {
 			from = from.Truncate(time.Hour)
 		}
 	case q.Window > 0:
@@ -91,7 +91,7 @@ func (q Query) Bounds(now time.Duration) (from, to time.Duration, err error) {
 		err = fmt.Errorf("it starts at %s, which is not before its end at %s", show(from), show(to))
 	case from < now-MaxWindow:
 		err = fmt.Errorf("it starts at %s, which is over 35 days ago", show(from))
-	case from < now-minutesFor && from%quarterHour != 0 || to < now-minutesFor && to%quarterHour != 0:
+	case from < now-minutesFor && from%quarter != 0 || to < now-minutesFor && to%quarter != 0:
 		err = errors.New("minutes are kept for 6 hours, so give an older start or end on a quarter-hour")
 	default:
 		return from, to, nil

@@ -62,7 +62,10 @@ func (m *Metric) eachFigures(yield func(*Figures) bool) {
 	if m.Series == nil {
 		yield(&m.Figures)
 	}
-	for i := 0; i < len(m.Series) && yield(&m.Series[i].Figures); i++ {
+	for i := range m.Series {
+		if !yield(&m.Series[i].Figures) {
+			return
+		}
 	}
 }
 

@@ -61,11 +61,13 @@ func metricsOf(w *summary.Window) (all []summary.Metric) {
 	return all
 }
 
-func eachCut(yield func(settle.Cut) bool) {
+func allCuts() (cuts []settle.Cut) {
 	for from := range uint8(summary.Quarters) {
-		for to := from + 1; to <= summary.Quarters && yield(settle.Cut{From: from, To: to}); to++ {
+		for to := from + 1; to <= summary.Quarters; to++ {
+			cuts = append(cuts, settle.Cut{From: from, To: to})
 		}
 	}
+	return cuts
 }
 
 // The hour has two nodes in its second quarter and otherwise one, but none in the last ten minutes.
@@ -89,7 +91,7 @@ func TestAnyQuartersOfAnHourHaveTheirOwnCountersAndCensus(t *testing.T) {
 			minutes = append(minutes, fleetMinute(nth, leaves))
 		}
 		fleet, history := hoursOf(minutes)
-		for cut := range eachCut {
+		for _, cut := range allCuts() {
 			want := func(group string) (sum float64) {
 				for _, sums := range ledger[cut.From:cut.To] {
 					sum += sums[group]
