@@ -62,6 +62,7 @@ These decisions shape the rest.
 | [what-a-full-store-evicts](what-a-full-store-evicts.md) | Which rows go when a store reaches its ceiling? |
 | [sums-of-dated-writes](sums-of-dated-writes.md) | How does a dated write reach a minute whose rows are lost, and what does it cost? |
 | [readable-history](readable-history.md) | Why could a CDN's history not be read, and what does the turn of an hour cost? |
+| [quarter-hours](quarter-hours.md) | How is a day in Kolkata read from hours of UTC, and what does that cost? |
 | [row-store](row-store.md) | Which library should keep settlement's rows on disk? |
 | [settling-on-busy-hosts](settling-on-busy-hosts.md) | How fast may a strained node send its rows, and what should a read of them move? |
 
