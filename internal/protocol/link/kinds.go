@@ -46,6 +46,9 @@ const (
 	KindRead Kind = 27
 	KindKept Kind = 28
 
+	// Package limit.
+	KindLimits Kind = 31
+
 	// FirstEngineKind and above go to the engine. These are package rollcall's.
 	FirstEngineKind Kind = 32
 	KindState       Kind = 32
@@ -66,7 +69,7 @@ var kindNames = [128]string{
 	KindFloors: "floors", KindRoster: "roster", KindRouted: "routed", KindList: "list", KindLines: "lines",
 	KindCheck: "check", KindHandOver: "handover", KindClone: "clone", KindAsk: "ask", KindReply: "reply",
 	KindRows: "rows", KindRead: "read", KindKept: "kept",
-	KindWant: "want", KindLayer: "layer", KindComing: "coming",
+	KindWant: "want", KindLayer: "layer", KindComing: "coming", KindLimits: "limits",
 	KindState: "state", KindOffer: "offer", KindTotal: "total", KindProbe: "probe", KindHints: "hints", KindSearch: "search",
 }
 

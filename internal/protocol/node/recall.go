@@ -22,12 +22,7 @@ func (n *Node) newRecall() *recall.Service {
 			}
 			return nil
 		},
-		Giver: func() (link.Peer, bool) {
-			if lister, ok := n.engine.(engine.Lister); ok {
-				return lister.Giver()
-			}
-			return link.Peer{}, false
-		},
+		Giver: n.giver,
 		Layers: func(epoch int64, lane engine.Lane) [][]byte {
 			return n.striping.store.Layers(epoch, lane, nil, series.Peek)
 		},

@@ -34,6 +34,7 @@ type tap struct {
 func (t tap) Answer(a Answer) {
 	n := t.node
 	t.Output.Answer(a)
+	n.answerLimits(a)
 	if a.Total != nil && a.Total.Stripes > 0 && n.reads.waiting() {
 		n.prefetch()
 	}

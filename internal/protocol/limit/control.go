@@ -1,0 +1,201 @@
+package limit
+
+// This file is the controller. It is pure: the last list and an epoch's sums give the next list.
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// Side is whom an epoch's answer covers.
+type Side struct {
+	Epoch             int64
+	Counted, Expected int
+	// Partial is set if enough nodes are out of reach for their traffic to matter.
+	Partial bool
+	// Majority is set if no other side can be one.
+	Majority bool
+}
+
+// count is what some nodes report of a subject.
+type count struct {
+	// amount is the rate for a second, or the quota. Where nodes differ, the highest stands.
+	amount float64
+	// admitted and denied are of the epoch. carried was admitted earlier, and missed its list.
+	admitted, denied, carried float64
+	// usual is what the nodes admitted in an epoch while the fleet was whole. Only a partial side reports it.
+	usual float64
+	// owed is use of a quota that has yet to be booked. It is in one place at a time.
+	owed float64
+}
+
+func (c *count) add(o count) {
+	*c = count{max(c.amount, o.amount), c.admitted + o.admitted, c.denied + o.denied, c.carried + o.carried, c.usual + o.usual, c.owed + o.owed}
+}
+
+// aged returns the count as it is reported with a later epoch.
+func (c count) aged() count {
+	return count{amount: c.amount, carried: c.carried + c.admitted, owed: c.owed}
+}
+
+// entry is the controller's state for one listed subject.
+type entry struct {
+	Subject
+	amount float64
+	// demand and admitted are the side's in the last epoch.
+	demand, admitted float64
+	// usual is the whole fleet's admissions in an epoch, and unseen the part of that on the nodes that are out of reach.
+	usual, unseen float64
+	// listed is for how many more epochs the entry stays. throttled is for how many pass, or a quota's estimate, is in force.
+	listed, throttled uint8
+
+	// balance is a rate's token bucket for the whole fleet. A negative one is a debt.
+	balance float64
+	// remembered is the demand that the next epoch may have, and pass the share of it to admit.
+	remembered, pass float64
+
+	// estimate is what a quota's key has used, if the nodes that are out of reach have gone on as usual.
+	estimate float64
+}
+
+// burstOf returns the depth of a rate's token bucket.
+func burstOf(rate float64, epoch time.Duration) float64 {
+	return max(rate*epoch.Seconds(), min(rate*60, slowBurst), 1)
+}
+
+// paceOf returns the admissions in an epoch from which a quota's key is listed.
+func paceOf(left float64, epoch time.Duration) float64 {
+	return max(left*float64(epoch)/float64(quotaHorizon), quotaPace)
+}
+
+// round is one run of the controller.
+type round struct {
+	Side
+	epoch time.Duration
+	// elapsed is the epochs since the last list.
+	elapsed float64
+	// recount is set if the side is partial, and the nodes that it lacks have changed.
+	recount bool
+	// used returns what a quota's key is known to have used, with the epoch's admissions.
+	used func(Subject) float64
+}
+
+// nextList returns the list that follows last. It takes the listed subjects out of sums.
+func nextList(last *list, sums map[Subject]*count, side Side, epoch time.Duration, used func(Subject) float64) *list {
+	next := &list{rank: rank{side.Epoch, side.Counted}}
+	r := round{Side: side, epoch: epoch, elapsed: float64(min(max(side.Epoch-last.epoch, 1), staleEpochs)), used: used}
+	if side.Partial {
+		// Restarts wipe the nodes' usual rates, so unseen is found again only when the cut itself has changed.
+		next.partial, next.basis = min(last.partial+1, math.MaxUint8), last.basis
+		if r.recount = next.partial <= 2 || 10*max(side.Counted-last.basis, last.basis-side.Counted) > last.basis; r.recount {
+			next.basis = side.Counted
+		}
+	}
+	keep := func(e entry, c count) {
+		if r.step(&e, c); e.listed > 0 {
+			next.entries = append(next.entries, e)
+		}
+	}
+	for _, e := range last.entries {
+		keep(e, *cmp.Or(sums[e.Subject], &count{}))
+		delete(sums, e.Subject)
+	}
+	for subject, c := range sums {
+		keep(entry{Subject: subject}, *c)
+	}
+	if len(next.entries) > MaxListed {
+		slices.SortFunc(next.entries, func(a, b entry) int {
+			if c := cmp.Compare(b.urgency(epoch), a.urgency(epoch)); c != 0 {
+				return c
+			}
+			return a.compare(b.Subject)
+		})
+		for _, e := range next.entries[MaxListed:] {
+			next.omitted += int(min(e.throttled, 1))
+		}
+		next.entries = slices.Clone(next.entries[:MaxListed])
+	}
+	slices.SortFunc(next.entries, func(a, b entry) int { return a.compare(b.Subject) })
+	return next
+}
+
+// urgency orders the entries of a list that overflows: throttled ones by how far over they are, and then the rest.
+func (e *entry) urgency(epoch time.Duration) float64 {
+	switch {
+	case e.throttled == 0:
+		return -1 / (1 + e.demand)
+	case e.isQuota():
+		return 1
+	}
+	return e.remembered / (e.amount * epoch.Seconds())
+}
+
+func (r round) step(e *entry, c count) {
+	isNew := e.listed == 0
+	e.amount, e.demand, e.admitted = cmp.Or(c.amount, e.amount), c.admitted+c.denied, c.admitted
+	e.listed, e.throttled = max(e.listed, 1)-1, max(e.throttled, 1)-1
+	switch {
+	case isNew: // The nodes begin their averages once they have the entry.
+	case !r.Partial:
+		e.usual, e.unseen = averaged(e.usual, c.admitted), 0
+	case r.recount:
+		e.unseen = max(e.usual-c.usual, 0)
+	}
+	if e.isQuota() {
+		r.stepQuota(e, c)
+	} else {
+		r.stepRate(e, c, isNew)
+	}
+	e.listed = max(e.listed, e.throttled)
+}
+
+func averaged(usual, admitted float64) float64 { return usual + (admitted-usual)/usualEpochs }
+
+func (r round) stepRate(e *entry, c count, isNew bool) {
+	refill, burst := e.amount*r.epoch.Seconds(), burstOf(e.amount, r.epoch)
+	if r.Partial {
+		// A side may use what the others usually leave, and at least its share by nodes.
+		share := max(1-e.unseen/refill, float64(r.Counted)/float64(max(r.Expected, r.Counted, 1)))
+		refill, burst = refill*share, max(burst*share, 1)
+	}
+	if isNew {
+		e.balance = burst
+	}
+	if e.demand >= near*refill || r.Partial && e.unseen >= refill*trickle {
+		e.listed = listedEpochs
+	}
+	if e.throttled == 0 {
+		e.remembered = 0
+	}
+	if e.demand > refill+e.balance && e.demand > 0 {
+		e.throttled = throttledEpochs
+	}
+	e.balance = min(max(e.balance+refill*r.elapsed-c.admitted-c.carried, -maxDebt*refill), burst)
+	if e.throttled == 0 {
+		e.pass = 0
+		return
+	}
+	if c.denied > 0 || e.remembered == 0 { // An epoch with no denial may be the gap between two pulses.
+		e.remembered = max(e.demand, e.remembered/2)
+	}
+	e.pass = min(max(refill+e.balance/2, trickle*refill)/e.remembered, 1)
+}
+
+func (r round) stepQuota(e *entry, c count) {
+	used := r.used(e.Subject)
+	switch {
+	case used >= e.amount || time.Duration(r.Epoch+1)*r.epoch >= time.Duration(e.Ends)*time.Second:
+		e.listed, e.throttled = 0, 0 // The ledger says all that is left to say.
+		return
+	case r.Partial && (e.unseen > 0 || e.estimate > 0):
+		e.estimate = min(max(e.estimate+c.admitted+c.carried, used)+e.unseen*r.elapsed, e.amount)
+		e.throttled = healEpochs + 1
+	case e.throttled == 0:
+		e.estimate = 0
+	}
+	if c.admitted >= paceOf(e.amount-used, r.epoch) {
+		e.listed = 2 * listedEpochs
+	}
+}

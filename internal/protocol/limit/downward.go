@@ -1,0 +1,176 @@
+package limit
+
+// This file gets the list to every node, and keeps the nodes' ledgers alike.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+)
+
+const (
+	// A node that starts asks a peer every askGap. After catchUpWait it decides quotas by what it has.
+	askGap, catchUpWait = 400 * time.Millisecond, 3 * time.Second
+	// overdue is the share of an epoch, from its answer, after which a node asks for the list.
+	overdue = 0.35
+	// maxState is about the most postings in a reply.
+	maxState = 4 * maxRows
+)
+
+// downward is whom a node gives the list to, and whom it has asked.
+type downward struct {
+	// children have reported in this round.
+	children []child
+	// isBehind is set while a child has shown a better list, and has yet to send it.
+	isBehind bool
+	// askAt is when the node may next ask, and askedFor the last epoch whose list it has asked for.
+	askAt    time.Duration
+	askedFor int64
+	// catchUpBy is zero once the gate decides quotas.
+	catchUpBy time.Duration
+}
+
+type child struct {
+	link.Peer
+	has rank
+}
+
+// adopt notes a peer that has reported, and evens out any difference between its list and this node's.
+func (s *Service) adopt(peer link.Peer, has rank) {
+	d := &s.down
+	if len(d.children) < maxPeers && !slices.ContainsFunc(d.children, func(c child) bool { return c.Is(peer) }) {
+		d.children = append(d.children, child{peer, has})
+	}
+	if has.outranks(s.list.rank) && has.epoch >= s.open-1-staleEpochs {
+		d.isBehind = true
+		s.ask(peer)
+	}
+	s.passDown()
+}
+
+// enforce puts a list in force, and passes it on.
+func (s *Service) enforce(l *list) {
+	s.list, s.down.isBehind = l, false
+	s.gate.enforce(l)
+	s.diagnose()
+	s.passDown()
+}
+
+// passDown gives this round's list to the children that lack it.
+func (s *Service) passDown() {
+	if s.list.epoch != s.open-1 {
+		return
+	}
+	var body []byte
+	for i := range s.down.children {
+		if c := &s.down.children[i]; s.list.follows(c.has) {
+			if body == nil {
+				body = append(binary.BigEndian.AppendUint32([]byte{formList}, s.gate.Ledger.checksum()), s.list.encoded...)
+			}
+			c.has = s.list.rank
+			s.deliver(c.Peer, body, s.part(1))
+		}
+	}
+}
+
+func (s *Service) takeList(from link.Peer, r *wire.Reader) error {
+	checksum := r.Uint32()
+	l, err := readList(bytes.Clone(r.Rest()))
+	if err != nil || !l.follows(s.list.rank) || l.epoch >= s.open {
+		return err
+	}
+	s.gate.Ledger.merge(l.changes, false)
+	s.enforce(l)
+	if s.gate.Ledger.checksum() == checksum {
+		s.caughtUp()
+	} else {
+		s.ask(from)
+	}
+	return nil
+}
+
+// ask has a peer send its list if that is better, and the parts of its ledger that differ.
+func (s *Service) ask(peer link.Peer) {
+	if d := &s.down; s.Now.Mono >= d.askAt {
+		d.askAt = s.Now.Mono + min(askGap, s.part(rootWait))
+		s.deliver(peer, appendChecksums(s.list.rank.append([]byte{formAsk}), s.gate.Ledger.checksums()), s.part(takeWait))
+	}
+}
+
+func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
+	has, checksums := readRank(r), readChecksums(r)
+	if r.Err() != nil {
+		return r.Err()
+	}
+	var encoded []byte
+	if s.list.outranks(has) {
+		encoded = s.list.encoded
+	}
+	which, postings := s.gate.Ledger.differing(&checksums, maxState)
+	isSure := s.list.epoch != 0 && s.down.catchUpBy == 0 && len(postings) < maxState
+	body := wire.AppendBytes(wire.AppendBytes(wire.AppendBool([]byte{formState}, isSure), encoded), which)
+	s.deliver(from, appendPostings(body, postings), s.part(1))
+	return nil
+}
+
+func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
+	isSure, encoded, which, postings := r.Bool(), r.Bytes(link.MaxMessage), r.Bytes(shards), readPostings(r)
+	if r.Err() != nil {
+		return r.Err()
+	}
+	s.gate.Ledger.reconcile(which, postings)
+	s.gate.Ledger.expire(s.closedAt())
+	if isSure {
+		s.caughtUp()
+	}
+	if len(postings) >= maxState { // There is more.
+		s.down.askAt = 0
+		s.ask(from)
+	}
+	if len(encoded) == 0 {
+		return nil
+	}
+	l, err := readList(bytes.Clone(encoded))
+	if err == nil && l.outranks(s.list.rank) && l.epoch < s.open {
+		s.enforce(l)
+	}
+	return err
+}
+
+func (s *Service) caughtUp() {
+	s.down.catchUpBy = 0
+	s.gate.catchUp()
+}
+
+// stepAsking fetches the list from any peer when the node has just started, or its parent has not brought it.
+func (s *Service) stepAsking() time.Duration {
+	d, now := &s.down, s.Now.Mono
+	if d.catchUpBy != 0 && (now >= d.catchUpBy || s.Alone()) {
+		s.caughtUp()
+	}
+	due := clock.Never
+	switch {
+	case s.version == 0:
+	case d.catchUpBy != 0:
+		due = d.askAt
+	case s.isAnswered() && s.list.epoch < s.side.Epoch && d.askedFor != s.side.Epoch && s.up.isReleased:
+		due = max(s.sideAt+s.part(overdue), d.askAt)
+	}
+	if now < due && d.catchUpBy != 0 {
+		return min(due, d.catchUpBy)
+	} else if now < due {
+		return due
+	}
+	if peer, ok := s.Contact(); ok {
+		s.ask(peer)
+	}
+	if d.askedFor = s.side.Epoch; d.catchUpBy == 0 {
+		return clock.Never
+	}
+	return min(now+askGap, d.catchUpBy)
+}

@@ -1,0 +1,251 @@
+package limit
+
+// This file has the bytes of the messages, which ../messages.md describes.
+
+import (
+	"encoding/binary"
+	"math"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/summary"
+)
+
+// A message's first byte is its form.
+const (
+	formReport = iota
+	formList
+	formAsk
+	formState
+)
+
+// recordFormat begins each record that a node saves.
+const recordFormat = 1
+
+// IsReport reports whether a message is one that a node with no limits must act on.
+func IsReport(body []byte) bool { return len(body) > 0 && body[0] == formReport }
+
+// maxNumber is far above any sum, and fits a varint.
+const maxNumber = 1 << 60
+
+// appendNumber writes a whole or a large number as an even varint, and any other as a 1 and a float32.
+func appendNumber(b []byte, v float64) []byte {
+	if v == math.Trunc(v) || math.Abs(v) >= 1024 {
+		return binary.AppendVarint(b, 2*int64(math.Round(min(max(v, -maxNumber), maxNumber))))
+	}
+	return binary.BigEndian.AppendUint32(binary.AppendVarint(b, 1), math.Float32bits(float32(v)))
+}
+
+func readNumber(r *wire.Reader) float64 {
+	if v := r.Varint(); v != 1 {
+		return float64(v / 2)
+	}
+	v := float64(math.Float32frombits(r.Uint32()))
+	if !(math.Abs(v) <= 1024) {
+		r.Fail("a fraction is out of range")
+		return 0
+	}
+	return v
+}
+
+// table writes or reads rows in order of subject. A row has only the numbers that differ from their defaults:
+// the first is as in the row before, and the others are zero.
+type table struct {
+	last  Subject
+	first float64
+}
+
+// newGroup is the lowest of a row's flags. The others say which numbers it has.
+const newGroup = 1
+
+func (t *table) append(b []byte, s Subject, numbers ...float64) []byte {
+	var flags uint64
+	if s.Limit != t.last.Limit || s.Ends != t.last.Ends {
+		flags = newGroup
+	}
+	for i, v := range numbers {
+		if i == 0 && v != t.first || i > 0 && v != 0 {
+			flags |= 2 << i
+		}
+	}
+	if b = binary.AppendUvarint(b, flags); flags&newGroup != 0 {
+		b = binary.AppendVarint(wire.AppendBytes(b, s.Limit), s.Ends)
+	}
+	common := 0
+	for common < min(len(s.Key), len(t.last.Key)) && s.Key[common] == t.last.Key[common] {
+		common++
+	}
+	b = wire.AppendBytes(wire.AppendInt(b, common), s.Key[common:])
+	for i, v := range numbers {
+		if flags&(2<<i) != 0 {
+			b = appendNumber(b, v)
+		}
+	}
+	t.last, t.first = s, numbers[0]
+	return b
+}
+
+// read fills in the numbers. Only signed may be negative.
+func (t *table) read(r *wire.Reader, signed *float64, numbers ...*float64) Subject {
+	flags, s := r.Uvarint(), t.last
+	if flags&newGroup != 0 {
+		s.Limit, s.Ends = string(r.Bytes(MaxName)), r.Varint()
+	}
+	s.Key = s.Key[:r.Int(len(s.Key))] + string(r.Bytes(MaxKey))
+	if len(s.Key) > MaxKey || t.last.compare(s) >= 0 || s.Ends < 0 || s.Ends > math.MaxUint32 {
+		r.Fail("a row's subject is out of range or out of order")
+	}
+	*numbers[0] = t.first
+	for i, v := range numbers {
+		if flags&(2<<i) != 0 {
+			*v = readNumber(r)
+		}
+		if *v < 0 && v != signed {
+			r.Fail("a count is negative")
+		}
+	}
+	t.last, t.first = s, *numbers[0]
+	return s
+}
+
+// readRows reads a count, and then so many rows.
+func readRows[Row any](r *wire.Reader, read func(*table, *Row)) (rows []Row) {
+	var t table
+	for n := r.Int(r.Len()); len(rows) < n && r.Err() == nil; {
+		rows = append(rows, *new(Row))
+		read(&t, &rows[len(rows)-1])
+	}
+	return rows
+}
+
+func appendPostings(b []byte, postings []posting) []byte {
+	var t table
+	b = wire.AppendInt(b, len(postings))
+	for _, p := range postings {
+		b = t.append(b, p.Subject, p.quota, p.booked, p.least, p.held)
+	}
+	return b
+}
+
+func readPostings(r *wire.Reader) []posting {
+	return readRows(r, func(t *table, p *posting) { p.Subject = t.read(r, nil, &p.quota, &p.booked, &p.least, &p.held) })
+}
+
+func readRecord(record []byte) ([]posting, error) {
+	r := wire.NewReader(record)
+	if r.Byte() != recordFormat {
+		r.Fail("the record has an unknown format")
+	}
+	if postings := readPostings(r); r.Err() == nil {
+		return postings, nil
+	}
+	return nil, r.Err()
+}
+
+func (k rank) append(b []byte) []byte {
+	return wire.AppendInt(binary.AppendVarint(b, k.epoch), k.nodes)
+}
+func readRank(r *wire.Reader) rank { return rank{r.Varint(), r.Int(summary.MaxNodes)} }
+
+func (vs versions) append(b []byte) []byte {
+	b = wire.AppendInt(b, len(vs))
+	for _, v := range vs {
+		b = wire.AppendBytes(wire.AppendInt(binary.BigEndian.AppendUint32(b, v.Checksum), v.Nodes), v.Example)
+	}
+	return b
+}
+
+func readVersions(r *wire.Reader) (vs versions) {
+	for range r.Int(maxVersions) {
+		vs = append(vs, Version{r.Uint32(), r.Int(math.MaxInt32), string(r.Bytes(ident.MaxName))})
+	}
+	return vs
+}
+
+// row is a subject's count.
+type row struct {
+	Subject
+	count
+}
+
+// report is counts on their way to the root. A node may send several in an epoch, and they add up.
+type report struct {
+	// serial tells a sender's reports apart.
+	serial uint64
+	epoch  int64
+	// takeBy is the Unix time in milliseconds after which the report is refused, since its sender will take it back.
+	takeBy int64
+	// has is the rank of the sender's list.
+	has      rank
+	versions versions
+	rows     []row
+	news     []posting
+}
+
+func (m *report) encode() []byte {
+	b := binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint([]byte{formReport}, m.serial), m.epoch), m.takeBy)
+	b = wire.AppendInt(m.versions.append(m.has.append(b)), len(m.rows))
+	var t table
+	for _, c := range m.rows {
+		b = t.append(b, c.Subject, c.amount, c.admitted, c.denied, c.owed, c.carried, c.usual)
+	}
+	return appendPostings(b, m.news)
+}
+
+func readReport(r *wire.Reader) *report {
+	m := &report{serial: r.Uvarint(), epoch: r.Varint(), takeBy: r.Varint(), has: readRank(r), versions: readVersions(r)}
+	m.rows = readRows(r, func(t *table, c *row) {
+		if c.Subject = t.read(r, nil, &c.amount, &c.admitted, &c.denied, &c.owed, &c.carried, &c.usual); c.amount == 0 {
+			r.Fail("a count has no limit")
+		}
+	})
+	m.news = readPostings(r)
+	return m
+}
+
+func (l *list) encode() []byte {
+	b := wire.AppendInt(wire.AppendInt(wire.AppendInt(l.rank.append(nil), l.partial), l.basis), l.omitted)
+	b = wire.AppendInt(l.versions.append(b), len(l.entries))
+	var t table
+	for _, e := range l.entries {
+		b = t.append(b, e.Subject, e.amount, e.demand, e.admitted, e.usual, e.balance, e.remembered, e.pass, e.unseen, e.estimate)
+		b = append(b, e.listed, e.throttled)
+	}
+	return appendPostings(b, l.changes)
+}
+
+// readList keeps the bytes.
+func readList(encoded []byte) (*list, error) {
+	r := wire.NewReader(encoded)
+	l := &list{rank: readRank(r), partial: r.Int(math.MaxUint8), basis: r.Int(summary.MaxNodes), omitted: r.Int(math.MaxInt32), encoded: encoded}
+	l.versions = readVersions(r)
+	l.entries = readRows(r, func(t *table, e *entry) {
+		e.Subject = t.read(r, &e.balance, &e.amount, &e.demand, &e.admitted, &e.usual, &e.balance, &e.remembered, &e.pass, &e.unseen, &e.estimate)
+		if e.listed, e.throttled = r.Byte(), r.Byte(); e.amount == 0 {
+			r.Fail("an entry has no limit")
+		}
+	})
+	if l.changes = readPostings(r); len(l.entries) > MaxListed {
+		r.Fail("the list is too long")
+	}
+	return l, r.Err()
+}
+
+// appendChecksums writes those that are not zero, each after its shard.
+func appendChecksums(b []byte, sums [shards]uint32) []byte {
+	var pairs []byte
+	for i, sum := range sums {
+		if sum != 0 {
+			pairs = binary.BigEndian.AppendUint32(append(pairs, byte(i)), sum)
+		}
+	}
+	return append(wire.AppendInt(b, len(pairs)/5), pairs...)
+}
+
+func readChecksums(r *wire.Reader) (sums [shards]uint32) {
+	for range r.Int(shards) {
+		i := r.Byte()
+		sums[i] = r.Uint32()
+	}
+	return sums
+}

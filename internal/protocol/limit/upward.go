@@ -1,0 +1,371 @@
+package limit
+
+// This file gets counts to the root, and has the root decide.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
+	"peerstat/internal/protocol/link"
+)
+
+// These are shares of an epoch, from a node's first answer.
+const (
+	// A leaf reports after leafWait, when the total has gone on. A parent gathers its children's reports for gatherWait.
+	leafWait, gatherWait = 0.01, 0.025
+	// A root decides once all have reported, or after rootWait. If most have not, it waits until lastWait.
+	rootWait, lastWait = 0.15, 0.45
+	// takeWait is how long a peer has to take a report.
+	takeWait = 0.5
+)
+
+const (
+	// leastRootWait covers a round trip across the world, if the epoch has room for it.
+	leastRootWait = 800 * time.Millisecond
+	// ackWait is how much longer than takeWait the sender waits to hear that a report was taken.
+	ackWait = 3 * time.Second
+	// handOverGap is how often a process that is stopping passes on what it has admitted since.
+	handOverGap = 100 * time.Millisecond
+)
+
+// upward is the counts that a node has, and the reports that it has sent and taken.
+type upward struct {
+	// own are the gate's tallies of the last epoch, until they are put on the pile.
+	own         map[Subject]*tally
+	isCollected bool
+	// usual is the node's moving average of each listed subject's admissions, while the fleet is whole.
+	usual map[Subject]float64
+
+	// pile, versions and news are what the node has yet to pass on or decide.
+	pile     map[Subject]*count
+	versions versions
+	news     []posting
+	// isDue is set if the parent is to get them, which it does at flushAt or later.
+	isDue   bool
+	flushAt time.Duration
+	// parent has had the node's last report of this epoch. isReleased is set once the ledger has given up what is due in it.
+	parent     link.Peer
+	isReleased bool
+	wasParent  bool
+
+	serial     uint64
+	deliveries []delivery
+	// receipts have the epochs in which reports were taken.
+	receipts map[receipt]int64
+}
+
+// delivery is a report whose counts are the sender's again, unless it is acknowledged in time.
+type delivery struct {
+	*link.Transfer
+	*report
+	until time.Duration
+}
+
+type receipt struct {
+	from   ident.ID
+	boot   uint32
+	serial uint64
+}
+
+// closeEpoch begins a round. Of the counts that have missed theirs, only admissions still matter.
+func (s *Service) closeEpoch(open int64) {
+	u := &s.up
+	s.collect()
+	left := u.pile
+	u.pile = map[Subject]*count{}
+	for subject, c := range left {
+		s.heap(subject, c.aged())
+	}
+	s.open = open
+	u.own, u.isCollected, u.versions, u.parent, u.isReleased = s.gate.close(), false, nil, link.Peer{}, false
+	u.wasParent, u.flushAt = len(s.down.children) > 0, 0
+	maps.DeleteFunc(u.receipts, func(_ receipt, epoch int64) bool {
+		return s.Epochs.Close(epoch)+s.Epochs.Length+2*ackWait < s.Now.Wall || epoch > open
+	})
+}
+
+// heap adds a count to the pile. What finds no room there is dropped, but for use of a quota.
+func (s *Service) heap(subject Subject, c count) {
+	if c.admitted+c.denied+c.usual == 0 && (c.carried == 0 || s.list.find(subject) == nil) && c.owed == 0 {
+		return
+	}
+	switch sum := s.up.pile[subject]; {
+	case sum != nil:
+		sum.add(c)
+	case len(s.up.pile) < maxKeys || s.list.find(subject) != nil:
+		s.up.pile[subject] = new(c)
+	case c.owed > 0:
+		s.gate.Ledger.hold(subject, c.amount, c.owed)
+	}
+}
+
+// collect puts the node's own tallies on the pile: those of listed subjects exactly, and an unbiased sample of the rest.
+func (s *Service) collect() {
+	u := &s.up
+	if u.isCollected {
+		return
+	}
+	nextClose := s.Now.MonoAt(s.Epochs.Close(s.open))
+	for subject, t := range u.own {
+		if t.fullAt > nextClose {
+			s.gate.keepBucket(subject, t.amount)
+		}
+		chance := 1.0
+		if s.list.find(subject) == nil {
+			chance = min(samples*(t.admitted+t.denied)/s.listedFrom(subject, t.amount), 1)
+		}
+		if unit(ident.Mix(subject.hash(), uint64(s.open), uint64(s.Boot))) < chance {
+			s.heap(subject, count{amount: t.amount, admitted: t.admitted / chance, denied: t.denied / chance})
+		}
+	}
+	if s.isAnswered() {
+		s.collectUsual()
+	}
+	if s.version != 0 {
+		u.versions = u.versions.plus(Version{s.version, 1, s.Name})
+	}
+	u.own, u.isCollected = nil, true
+}
+
+// listedFrom returns about the count in an epoch at which a subject is listed.
+func (s *Service) listedFrom(subject Subject, amount float64) float64 {
+	if subject.isQuota() {
+		return paceOf(amount-s.gate.Ledger.used(subject), s.Epochs.Length)
+	}
+	return amount * s.Epochs.Length.Seconds()
+}
+
+// collectUsual keeps the node's averages in step with the root's while the fleet is whole, and reports them while it is not.
+func (s *Service) collectUsual() {
+	const negligible = 0.001
+	u := &s.up
+	last := u.usual
+	u.usual = make(map[Subject]float64, len(last))
+	for i := range s.list.entries {
+		e := &s.list.entries[i]
+		usual := last[e.Subject]
+		if t := u.own[e.Subject]; s.side.Partial {
+			s.heap(e.Subject, count{amount: e.amount, usual: usual})
+		} else if t != nil {
+			usual = averaged(usual, t.admitted)
+		} else {
+			usual = averaged(usual, 0)
+		}
+		if usual > negligible {
+			u.usual[e.Subject] = usual
+		}
+	}
+}
+
+func (s *Service) isListed(subject Subject) bool { return s.list.find(subject) != nil }
+
+// stepRound reports to the peer that brought the total, or decides if there is none.
+func (s *Service) stepRound() time.Duration {
+	u, now := &s.up, s.Now.Mono
+	if u.flushAt == 0 {
+		if u.flushAt = s.sideAt + s.part(leafWait); u.wasParent {
+			u.flushAt = s.sideAt + s.part(gatherWait)
+		}
+	}
+	parent, hasParent := s.Giver()
+	// Only a report brings the list, so a node that has changed trees sends one.
+	hasMoved := hasParent && !parent.Is(u.parent) && (s.list.epoch < s.side.Epoch || s.list.nodes <= s.side.Counted/2)
+	if hasParent && u.isReleased && !u.isDue && !hasMoved || !hasParent && s.list.epoch >= s.side.Epoch && !u.isDue {
+		return clock.Never
+	}
+	if now < u.flushAt {
+		return u.flushAt
+	}
+	s.collect()
+	if !hasParent {
+		return s.stepRoot()
+	}
+	if !u.isReleased {
+		// A relay hears of no changes to the ledger, so it cannot tell when its use becomes due.
+		share := min(float64(s.version), 1) / slack / float64(max(s.side.Expected, 1))
+		s.gate.Ledger.expire(s.closedAt())
+		s.release(share)
+	}
+	if s.version != 0 || len(s.down.children)+len(u.pile)+len(u.news) > 0 {
+		s.flush(parent)
+	}
+	u.parent, u.isReleased, u.isDue, u.flushAt = parent, true, false, now+s.part(gatherWait)
+	return clock.Never
+}
+
+// closedAt returns the Unix time at which the last epoch closed.
+func (s *Service) closedAt() int64 { return int64(s.Epochs.Open(s.open) / time.Second) }
+
+func (s *Service) release(share float64) {
+	var due []row
+	news := s.gate.Ledger.release(share, s.isListed, func(subject Subject, quota, use float64) {
+		due = append(due, row{subject, count{amount: quota, owed: use}})
+	})
+	for _, r := range due {
+		s.heap(r.Subject, r.count)
+	}
+	s.up.news = append(s.up.news, news...)
+}
+
+// flush sends a peer all that the node has, in as many reports as that takes.
+func (s *Service) flush(to link.Peer) {
+	u := &s.up
+	rows := make([]row, 0, len(u.pile))
+	for subject, c := range u.pile {
+		rows = append(rows, row{subject, *c})
+	}
+	slices.SortFunc(rows, func(a, b row) int { return a.compare(b.Subject) })
+	slices.Reverse(u.news) // so that the latest of each subject stays
+	slices.SortStableFunc(u.news, func(a, b posting) int { return a.compare(b.Subject) })
+	news := slices.CompactFunc(u.news, func(a, b posting) bool { return a.Subject == b.Subject })
+	for isFirst := true; isFirst || len(rows)+len(news) > 0; isFirst = false {
+		u.serial++
+		m := &report{serial: u.serial, epoch: s.open - 1, takeBy: (s.Now.Wall + s.part(takeWait)).Milliseconds(), has: s.list.rank}
+		m.rows, rows = rows[:min(len(rows), maxRows)], rows[min(len(rows), maxRows):]
+		m.news, news = news[:min(len(news), maxRows)], news[min(len(news), maxRows):]
+		if len(rows)+len(news) == 0 { // The root takes these for a sign that all has come.
+			m.versions = u.versions
+		}
+		within := s.part(takeWait) + ackWait
+		u.deliveries = append(u.deliveries, delivery{s.deliver(to, m.encode(), within), m, s.Now.Mono + within})
+	}
+	u.pile, u.versions, u.news = map[Subject]*count{}, nil, nil
+}
+
+// stepDeliveries takes back the reports that were not taken in time.
+func (s *Service) stepDeliveries() time.Duration {
+	next := clock.Never
+	s.up.deliveries = slices.DeleteFunc(s.up.deliveries, func(d delivery) bool {
+		switch {
+		case d.Acked():
+		case s.Now.Mono < d.until:
+			next = min(next, d.until)
+			return false
+		default:
+			s.takeBack(d)
+		}
+		return true
+	})
+	return next
+}
+
+// takeBack keeps a report's counts for the next round. Its news is found again when ledgers are compared.
+func (s *Service) takeBack(d delivery) {
+	d.Cancel()
+	for _, r := range d.rows {
+		s.heap(r.Subject, r.aged())
+	}
+	s.holdPile()
+}
+
+// holdPile moves the pile's use of quotas into the ledger, where it is saved.
+func (s *Service) holdPile() {
+	for subject, c := range s.up.pile {
+		if c.owed > 0 {
+			s.gate.Ledger.hold(subject, c.amount, c.owed)
+			c.owed = 0
+		}
+	}
+}
+
+func (s *Service) takeReport(from link.Sender, r *wire.Reader) error {
+	u, m := &s.up, readReport(r)
+	id := receipt{from.ID, from.Boot, m.serial}
+	switch _, isRepeat := u.receipts[id]; {
+	case r.Err() != nil || isRepeat:
+		return r.Err()
+	case s.Stopping() || s.Now.Wall.Milliseconds() > m.takeBy:
+		return link.ErrEpoch
+	case len(u.receipts) >= maxReceipts:
+		return link.ErrLimit
+	}
+	s.advance(m.epoch)
+	u.receipts[id] = s.open
+	if m.epoch == s.open-1 {
+		u.versions = u.versions.plus(m.versions...)
+		s.adopt(from.Peer, m.has)
+	}
+	_, hasParent := s.Giver()
+	for _, row := range m.rows {
+		if m.epoch != s.open-1 {
+			row.count = row.aged()
+		}
+		if row.owed > 0 && (!hasParent || !s.isAnswered()) { // It may stay here for a while.
+			s.gate.Ledger.hold(row.Subject, row.amount, row.owed)
+			row.owed = 0
+		}
+		s.heap(row.Subject, row.count)
+	}
+	u.news = append(u.news, s.gate.Ledger.merge(m.news, !hasParent)...)
+	if !u.isDue && u.isReleased {
+		u.flushAt = max(u.flushAt, s.Now.Mono+s.part(leafWait))
+	}
+	u.isDue = true
+	return nil
+}
+
+// stepRoot makes the epoch's list when it is time.
+func (s *Service) stepRoot() time.Duration {
+	u, side := &s.up, s.side
+	u.isDue, u.news = false, nil
+	if s.list.epoch >= side.Epoch || s.version == 0 && len(s.down.children) == 0 {
+		s.holdPile()
+		return clock.Never
+	}
+	heard, wait := u.versions.nodes(), max(s.part(rootWait), min(leastRootWait, s.part(lastWait)))
+	switch {
+	case s.down.isBehind || !side.Partial && heard < s.list.versions.nodes()/2:
+		wait = s.part(lastWait)
+	case !side.Partial && heard >= side.Counted:
+		wait = 0
+	}
+	if s.Now.Mono < s.sideAt+wait {
+		return s.sideAt + wait
+	}
+	s.holdPile()
+	ledger := &s.gate.Ledger
+	ledger.expire(s.closedAt())
+	next := nextList(s.list, u.pile, side, s.Epochs.Length, ledger.used)
+	// Use that is added to an old sum is lost when a newer one comes. A root that has no list may have an old ledger.
+	mayBook := side.Majority && s.list.epoch != 0 && !s.down.isBehind
+	changes, omitted := ledger.publish(mayBook, func(subject Subject) bool { return next.find(subject) != nil })
+	next.changes, next.omitted, next.versions = changes, next.omitted+omitted, u.versions
+	next.encoded = next.encode()
+	u.pile, u.versions, u.isReleased = map[Subject]*count{}, nil, false
+	s.enforce(next)
+	return clock.Never
+}
+
+// handOver gives a peer all the use of quotas that a stopping process holds, since the node may never be back.
+func (s *Service) handOver() time.Duration {
+	u := &s.up
+	if s.Now.Mono < u.flushAt {
+		return u.flushAt
+	}
+	u.flushAt = s.Now.Mono + handOverGap
+	to, ok := s.Giver()
+	if !ok || len(u.deliveries) > 0 { // That peer may be stopping too.
+		to, ok = s.Contact()
+	}
+	if ok {
+		if s.release(0); len(u.pile)+len(u.news) > 0 {
+			s.flush(to)
+		}
+	}
+	return u.flushAt
+}
+
+// Close puts the use of quotas that no peer has taken back into the ledger, for the node's next process.
+func (s *Service) Close() {
+	for _, d := range s.up.deliveries {
+		if !d.Acked() {
+			s.takeBack(d)
+		}
+	}
+	s.up.deliveries = nil
+	s.holdPile()
+}
