@@ -23,7 +23,7 @@ func main() { os.Exit(cli.Execute(rootCommand())) }
 
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "peerstat-lab", Short: "Benchmarks and fault tests for Peerstat"}
-	root.AddCommand(profiled(benchCommand()), profiled(fuzzCommand()), gridCommand(), agentCommand())
+	root.AddCommand(profiled(benchCommand()), profiled(fuzzCommand()), gridCommand(), profiled(limitsCommand()), agentCommand())
 	return root
 }
 

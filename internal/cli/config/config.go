@@ -16,14 +16,16 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"peerstat/internal/ingest/logfeed"
+	"peerstat/internal/protocol/limit"
 )
 
 const maxBytes = 1 << 20
 
 // File is what a file said when it was read. The zero value says nothing.
 type File struct {
-	// Follow is the one setting that has no flag.
+	// These settings have no flags.
 	Follow []logfeed.Config
+	Limits []limit.Rule
 
 	path     string
 	settings []setting
@@ -36,12 +38,17 @@ type setting struct {
 	value *yaml.Node
 }
 
-// Read checks a file's form and its logs. Apply checks the rest.
+// Read checks a file's form, its logs and its limits. Apply checks the rest.
 func Read(path string) (File, error) {
 	text, err := readText(path)
 	if err != nil {
 		return File{}, err
 	}
+	return Parse(path, text)
+}
+
+// Parse is Read for a file's text.
+func Parse(path string, text []byte) (File, error) {
 	f := File{path: path}
 	var top *yaml.Node
 	for documents := yaml.NewDecoder(bytes.NewReader(text)); ; {
@@ -90,10 +97,11 @@ func (f *File) readKeys(top *yaml.Node) error {
 	if err := top.Decode(new(any)); err != nil {
 		return f.reword(err)
 	}
+	lists := map[string]reader{"follow": f.addLog, "limits": f.addLimit}
 	for _, s := range entries(top) {
-		if s.name != "follow" {
+		if add, isList := lists[s.name]; !isList {
 			f.settings = append(f.settings, s)
-		} else if err := f.eachItem(s, f.addLog); err != nil {
+		} else if err := f.eachItem(s, add); err != nil {
 			return err
 		}
 	}

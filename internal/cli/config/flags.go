@@ -55,7 +55,7 @@ func advice(flags *pflag.FlagSet, unknown string) string {
 			return "write " + meant
 		}
 	}
-	return "the keys are follow, and the flags in 'peerstat agent --help'"
+	return "the keys are follow, limits, and the flags in 'peerstat agent --help'"
 }
 
 // set gives a flag its value, or each item of a list, or each pair of a mapping.

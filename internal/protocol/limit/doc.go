@@ -43,8 +43,10 @@ const (
 const (
 	// MaxName and MaxKey are the longest name of a limit and the longest key, in bytes.
 	MaxName, MaxKey = 64, 128
-	// MaxAmount is the highest rate, quota and cost. Sums of such are exact in a float64.
+	// MaxAmount is the highest quota and cost. Sums of a few such are exact in a float64.
 	MaxAmount = 1e15
+	// MaxRate is the highest rate for a second, since token buckets count in nanoseconds.
+	MaxRate = 1e9
 	// MaxListed is the most keys in a list. Those furthest over come first.
 	MaxListed = 4096
 	// maxKeys is the most keys that a gate counts in an epoch, or that a node adds up, besides the listed ones.

@@ -323,6 +323,12 @@ func (l *Ledger) reconcile(which []byte, postings []posting) {
 
 // Changes returns a record of the accounts that have changed since the last call, or with all set, of every account. It is nil if there are none.
 func (l *Ledger) Changes(all bool) []byte {
+	for _, c := range []chan struct{}{l.Unsaved, l.Urgent} {
+		select {
+		case <-c:
+		default:
+		}
+	}
 	var postings []posting
 	note := func(_ *shard, s Subject, a *account) {
 		if a != nil && (a.isUnsaved || all && (a.isShared() || a.held > 0)) {

@@ -312,7 +312,9 @@ func (s *Service) takeReport(from link.Sender, r *wire.Reader) error {
 func (s *Service) stepRoot() time.Duration {
 	u, side := &s.up, s.side
 	u.isDue, u.news = false, nil
-	if s.list.epoch >= side.Epoch || s.version == 0 && len(s.down.children) == 0 {
+	// A side that has only just lost most of the fleet is often back by the next epoch. So the list stands, and the counts are carried.
+	isJustCut := s.list.epoch == side.Epoch-1 && 2*side.Counted < s.list.nodes
+	if s.list.epoch >= side.Epoch || isJustCut || s.version == 0 && len(s.down.children) == 0 {
 		s.holdPile()
 		return clock.Never
 	}
