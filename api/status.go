@@ -47,6 +47,8 @@ type Status struct {
 	Problems []Problem `json:"problems"`
 	// Alerts is absent unless some node in reach has rules.
 	Alerts *Alerts `json:"alerts,omitzero"`
+	// Limits is absent unless the node has some. It names only the first few keys of each.
+	Limits *Limits `json:"limits,omitzero"`
 	// Drops counts what was discarded since the start, by reason.
 	Drops   map[string]uint64 `json:"drops"`
 	Traffic Traffic           `json:"traffic"`

@@ -35,6 +35,7 @@ func (a *Agent) Status() api.Status {
 		EpochSeconds: a.cfg.Epoch.Seconds(), Keys: a.socket.ring.Load().IDs(), Traffic: a.socket.counts(),
 	}
 	s.Problems, s.Drops = a.snapshot()
+	a.addLimits(&s)
 	a.drive(func(now clock.Time) {
 		n := a.node.Status(now)
 		s.UptimeSeconds = now.Mono.Round(time.Millisecond).Seconds()

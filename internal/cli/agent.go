@@ -29,6 +29,7 @@ import (
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/serve/alert"
 	"peerstat/internal/serve/httpapi"
+	"peerstat/internal/serve/limits"
 	"peerstat/internal/serve/render"
 )
 
@@ -61,8 +62,8 @@ serve each epoch's fleet-wide answer.
 
 A node is its region and name. It sits out the epoch in which it starts.
 
-SIGHUP reloads the key, token and rule files. Of --config it takes the logs to
-follow, the log level, the lists of token and rule files, and where alerts go.
+SIGHUP reloads the key, token and rule files. Of --config it takes the limits, the
+logs to follow, the log level, the lists of token and rule files, and where alerts go.
 A bad file leaves the old one in force.
 
 At SIGTERM the agent hands its data to peers that stay, and exits, as a rule
@@ -253,6 +254,8 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	if rules.Warn(log); o.check {
 		return nil
 	}
+	node.UseLimits(o.config.file.Limits)
+	feeders.Go(limits.Register(ctx, server.Mux, node, node.WithoutReceipts()).Wait)
 	alerts := alert.New(alert.Host{Node: node, Epoch: cfg.Epoch, Engine: alert.Live(view)})
 	alerts.Use(rules)
 	go alerts.Run(ctx)

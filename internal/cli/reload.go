@@ -18,7 +18,7 @@ import (
 	"peerstat/internal/serve/httpapi"
 )
 
-// reloadable are the flags whose changes in the file a running agent takes. It takes those of follow too.
+// reloadable are the flags whose changes in the file a running agent takes. It takes those of follow and limits too.
 var reloadable = []string{"log-level", "token-file", "read-token-file", "write-token-file", "rules", "alertmanager", "alert-webhook"}
 
 // configured is what the file gave to an agent's flags.
@@ -134,6 +134,7 @@ func (r reloader) adopt(next *agentOptions) error {
 	}
 	r.started.alerts = next.alerts
 	r.started.log.least.Set(level)
+	r.node.UseLimits(next.config.file.Limits)
 	return r.logs.Set(next.config.file.Follow) // Reading the file has checked these.
 }
 

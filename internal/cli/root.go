@@ -35,6 +35,7 @@ Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`
 		missingCommand(),
 		traceCommand(),
 		peersCommand(),
+		limitsCommand(),
 		leaveCommand(),
 		forgetCommand(),
 		demoCommand(),

@@ -35,6 +35,9 @@ func showStatus(s *screen, status api.Status) {
 	if status.Alerts != nil {
 		showAlerts(s, *status.Alerts)
 	}
+	if status.Limits != nil {
+		showHeldKeys(s, *status.Limits)
+	}
 	ready := "no, no answer has counted this process yet"
 	if status.Ready {
 		ready = "yes"

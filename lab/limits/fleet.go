@@ -2,7 +2,6 @@ package limits
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -29,8 +28,8 @@ type machine struct {
 	isNew bool
 	// born is the process's clock less the world's.
 	born clock.Time
-	// disk has the ledger's records.
-	disk [][]byte
+	// disk is the saved ledger.
+	disk []byte
 }
 
 // NewFleet returns a fleet in which every node has the same rules.
@@ -41,7 +40,7 @@ func NewFleet(s *scenario.Scenario, o sim.Options, rules []limit.Rule) *Fleet {
 		m.gate, m.isNew = nil, true
 		cfg.Gate = func() *limit.Gate {
 			m.gate = limit.NewGate(epoch, seed)
-			_, _ = m.gate.Ledger.Restore(slices.Values(m.disk), false) // It has written them itself.
+			_ = m.gate.Ledger.Restore(m.disk, false) // Nothing damages it.
 			return m.gate
 		}
 	}
@@ -63,16 +62,10 @@ func (f *Fleet) Step() error {
 			}
 			m.isNew = false
 		case m.gate != nil && (len(m.gate.Ledger.Urgent) > 0 || f.Now()%time.Second < tick && len(m.gate.Ledger.Unsaved) > 0):
-			m.save()
+			m.disk = append(m.disk, m.gate.Ledger.Changes(false)...)
 		}
 	}
 	return nil
-}
-
-func (m *machine) save() {
-	if record := m.gate.Ledger.Changes(false); record != nil {
-		m.disk = append(m.disk, record)
-	}
 }
 
 // Use gives a running process other rules, as SIGHUP does.

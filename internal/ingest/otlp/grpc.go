@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -85,7 +86,27 @@ func (grpcTransport) receive(u upload, request *http.Request) ([]byte, format, e
 var errNotOneMessage = errors.New("the call must have one whole gRPC message")
 
 func (grpcTransport) succeed(w http.ResponseWriter, response *collectorpb.ExportMetricsServiceResponse) {
-	message := protobufFormat.encode(response)
+	ReplyCall(w, protobufFormat.encode(response))
+}
+
+// ReadCall returns the message of any other gRPC call, which is short and not compressed.
+func ReadCall(r *http.Request, most int) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(r.Body, int64(prefixBytes+most+1)))
+	switch {
+	case err != nil:
+		return nil, cutShort(err)
+	case len(body) > prefixBytes+most:
+		return nil, fmt.Errorf("the message may have %d bytes", most)
+	case !isGRPC(r) || len(body) < prefixBytes || int(binary.BigEndian.Uint32(body[1:])) != len(body)-prefixBytes:
+		return nil, errNotOneMessage
+	case body[0] != 0:
+		return nil, errors.New("the message must not be compressed")
+	}
+	return body[prefixBytes:], nil
+}
+
+// ReplyCall ends any gRPC call with a message.
+func ReplyCall(w http.ResponseWriter, message []byte) {
 	w.Header().Set("Trailer", "Grpc-Status")
 	format(grpcType).send(w, http.StatusOK, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...))
 	w.Header().Set("Grpc-Status", "0")

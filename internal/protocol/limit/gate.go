@@ -117,7 +117,7 @@ func (g *Gate) ruleFor(name, key string) (*ruleState, error) {
 	return nil, fmt.Errorf("%w: %.64q is not among this agent's, which are %.300s", ErrUnknown, name, strings.Join(slices.Sorted(maps.Keys(g.rules)), ", "))
 }
 
-// Allow decides one request, and counts it. The cost is a whole number from 1 to MaxAmount.
+// Allow decides one request, and counts it. The cost is a whole number up to MaxAmount. One of zero asks about a cost of 1, and counts nothing.
 func (g *Gate) Allow(now clock.Time, name, key string, cost float64) (Decision, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -129,7 +129,7 @@ func (g *Gate) Allow(now clock.Time, name, key string, cost float64) (Decision, 
 	quota := Subject{Limit: r.Name, Key: key}
 	if plan.Quota != Unlimited {
 		quota.Ends = r.periodEnd(now.Wall)
-		if d.RetryAfter = g.awaitQuota(now, quota, plan.Quota, cost); d.RetryAfter > 0 {
+		if d.RetryAfter = g.awaitQuota(now, quota, plan.Quota, max(cost, 1)); d.RetryAfter > 0 {
 			d.Verdict = OverQuota
 		} else if !g.caughtUp {
 			return Decision{}, ErrStarting
@@ -140,7 +140,7 @@ func (g *Gate) Allow(now clock.Time, name, key string, cost float64) (Decision, 
 			d.Verdict = OverRate
 		}
 	}
-	if d.Verdict == Allowed && plan.Quota != Unlimited {
+	if d.Verdict == Allowed && plan.Quota != Unlimited && cost > 0 {
 		g.Ledger.spend(quota, plan.Quota, cost)
 		g.tallyOf(quota, plan.Quota).admitted += cost
 	}
@@ -179,7 +179,7 @@ func (g *Gate) awaitRate(now time.Duration, s Subject, rate, cost float64) time.
 	}
 	t := g.tallyOf(s, rate)
 	// A cost above the bucket's depth passes when that is full, and leaves a debt.
-	wait := t.fullAt - now - timeFor(max(burstOf(rate, g.epoch)-cost, 0)) - time.Microsecond
+	wait := t.fullAt - now - timeFor(max(burstOf(rate, g.epoch)-max(cost, 1), 0)) - time.Microsecond
 	if e := g.list.find(s); e != nil && e.throttled > 0 && unit(g.random.Uint64()) >= e.pass {
 		wait = max(wait, timeFor(cost), 1)
 	}

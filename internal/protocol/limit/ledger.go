@@ -2,7 +2,6 @@ package limit
 
 import (
 	"cmp"
-	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -25,7 +24,10 @@ const (
 type Ledger struct {
 	// Unsaved holds a token while there are Changes, and Urgent while they should not wait.
 	Unsaved, Urgent chan struct{}
-	shards          [shards]shard
+	// HasExpired is set when a period has been dropped, which the saved file then has no need of.
+	HasExpired atomic.Bool
+
+	shards [shards]shard
 	// forgotten counts the keys whose use was dropped to make room.
 	forgotten atomic.Uint64
 }
@@ -267,6 +269,8 @@ func (l *Ledger) expire(now int64) {
 	l.each(func(sh *shard, s Subject, a *account) {
 		if s.Ends <= now {
 			delete(sh.accounts, s)
+			l.HasExpired.Store(true)
+			signal(l.Unsaved)
 			if sh.sum -= a.checksum(s); a.isShared() {
 				sh.shared--
 			}
@@ -319,55 +323,4 @@ func (l *Ledger) reconcile(which []byte, postings []posting) {
 	for _, i := range which {
 		l.shards[i].each(func(_ *shard, s Subject, a *account) { a.isNews = a.isNews || a.standing != theirs[s] })
 	}
-}
-
-// Changes returns a record of the accounts that have changed since the last call, or with all set, of every account. It is nil if there are none.
-func (l *Ledger) Changes(all bool) []byte {
-	for _, c := range []chan struct{}{l.Unsaved, l.Urgent} {
-		select {
-		case <-c:
-		default:
-		}
-	}
-	var postings []posting
-	note := func(_ *shard, s Subject, a *account) {
-		if a != nil && (a.isUnsaved || all && (a.isShared() || a.held > 0)) {
-			a.isUnsaved, postings = false, append(postings, posting{s, a.standing, a.held, a.quota})
-		}
-	}
-	if all {
-		l.each(note)
-	}
-	for i := range l.shards {
-		sh := &l.shards[i]
-		sh.mu.Lock()
-		for _, s := range sh.unsaved {
-			note(sh, s, sh.accounts[s])
-		}
-		sh.unsaved = nil
-		sh.mu.Unlock()
-	}
-	if len(postings) == 0 {
-		return nil
-	}
-	return appendPostings([]byte{recordFormat}, sorted(postings))
-}
-
-// Restore takes what Changes returned to an earlier process, oldest first, and reports whether there was any.
-// From a copy of a disk it takes no held use, which its original may have passed on.
-func (l *Ledger) Restore(records iter.Seq[[]byte], isCopy bool) (restored bool, err error) {
-	for record := range records {
-		postings, readErr := readRecord(record)
-		err = cmp.Or(err, readErr)
-		for _, p := range postings {
-			restored = true
-			l.update(p.Subject, func(sh *shard, a *account) {
-				l.raise(sh, p.Subject, a, p.standing)
-				if !isCopy {
-					a.held, a.quota = p.held, p.quota
-				}
-			})
-		}
-	}
-	return restored, err
 }

@@ -46,8 +46,8 @@ type RateStatus struct {
 type QuotaStatus struct {
 	Key         string
 	Quota, Used float64
-	// IsEstimate is set if Used includes what nodes that are out of reach are taken to have admitted.
-	IsEstimate bool
+	// Estimated is set if Used includes what nodes that are out of reach are taken to have admitted.
+	Estimated bool
 }
 
 // Status returns how things stand at a wall time.
@@ -85,7 +85,7 @@ func (g *Gate) Status(wall time.Duration) Status {
 		}
 		q, e := QuotaStatus{Key: subject.Key, Quota: r.planOf(subject.Key).Quota, Used: a.used()}, l.find(subject)
 		if e != nil && e.estimate > q.Used {
-			q.Used, q.IsEstimate = e.estimate, true
+			q.Used, q.Estimated = e.estimate, true
 		}
 		if q.Quota != Unlimited && (e != nil || q.Used >= near*q.Quota) {
 			r.Quotas = append(r.Quotas, q)

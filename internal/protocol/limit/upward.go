@@ -177,8 +177,12 @@ func (s *Service) stepRound() time.Duration {
 	if hasParent && u.isReleased && !u.isDue && !hasMoved || !hasParent && s.list.epoch >= s.side.Epoch && !u.isDue {
 		return clock.Never
 	}
-	if now < u.flushAt {
-		return u.flushAt
+	flushAt := u.flushAt
+	if hasParent && s.down.isBehind { // The root hears of a better list only from a child that has it.
+		flushAt = max(flushAt, s.sideAt+s.part(rootWait)/2)
+	}
+	if now < flushAt {
+		return flushAt
 	}
 	s.collect()
 	if !hasParent {
@@ -332,8 +336,8 @@ func (s *Service) stepRoot() time.Duration {
 	ledger := &s.gate.Ledger
 	ledger.expire(s.closedAt())
 	next := nextList(s.list, u.pile, side, s.Epochs.Length, ledger.used)
-	// Use that is added to an old sum is lost when a newer one comes. A root that has no list may have an old ledger.
-	mayBook := side.Majority && s.list.epoch != 0 && !s.down.isBehind
+	// Use that is added to an old sum is lost when a newer one comes. Only a root that has had the fleet's last list has its ledger.
+	mayBook := side.Majority && 2*s.list.nodes > side.Counted && !s.down.isBehind
 	changes, omitted := ledger.publish(mayBook, func(subject Subject) bool { return next.find(subject) != nil })
 	next.changes, next.omitted, next.versions = changes, next.omitted+omitted, u.versions
 	next.encoded = next.encode()

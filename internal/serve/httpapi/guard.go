@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"peerstat/internal/ingest/otlp"
+	"peerstat/internal/serve/limits"
 	"peerstat/internal/serve/promquery"
 )
 
@@ -17,7 +18,7 @@ func needs(r *http.Request) rights {
 	switch {
 	case strings.HasPrefix(r.URL.Path, profilesPath):
 		return operating
-	case r.URL.Path == "/v1/exit":
+	case r.URL.Path == "/v1/exit" || r.URL.Path == limits.Path:
 		return writing
 	case isRead(r):
 		return reading
@@ -27,9 +28,9 @@ func needs(r *http.Request) rights {
 	return operating
 }
 
-// isRead also holds for Prometheus's queries, which its clients post.
+// isRead also holds for Prometheus's queries, which its clients post. A decision is no read, since it spends a limit.
 func isRead(r *http.Request) bool {
-	return r.Method == http.MethodGet || r.Method == http.MethodHead || promquery.Serves(r.URL.Path)
+	return r.URL.Path != limits.Path && (r.Method == http.MethodGet || r.Method == http.MethodHead || promquery.Serves(r.URL.Path))
 }
 
 func isProbe(r *http.Request) bool {

@@ -8,6 +8,7 @@ import (
 
 	"peerstat/internal/host/listen"
 	"peerstat/internal/ingest/otlp"
+	"peerstat/internal/serve/limits"
 )
 
 const (
@@ -47,12 +48,14 @@ func WithOTLPPorts(addresses []string) (full []string) {
 // isMisdirected refuses an export that is not of metrics, and any other request that comes where only exports are served.
 func isMisdirected(w http.ResponseWriter, r *http.Request) bool {
 	switch isExport := otlp.IsExport(r); {
+	case isExport && r.URL.Path == limits.EnvoyPath && !connOf(r).exportsOnly:
+		return false
 	case isExport && r.URL.Path != otlp.Path && r.URL.Path != otlp.GRPCPath:
 		otlp.Refuse(w, r, http.StatusNotFound, "no such route: of OTLP this agent takes only metrics, by gRPC or at "+otlp.Path)
 	case !isExport && connOf(r).exportsOnly:
 		fail(w, http.StatusNotFound, "this port takes only OTLP metrics, by gRPC or POST "+otlp.Path+": the rest is at the agent's --http address")
 	case !isExport && r.ProtoMajor == 2:
-		fail(w, http.StatusHTTPVersionNotSupported, "HTTP/2 is served only for OTLP: use HTTP/1.1")
+		fail(w, http.StatusHTTPVersionNotSupported, "HTTP/2 is served only for gRPC and OTLP: use HTTP/1.1")
 	default:
 		return false
 	}

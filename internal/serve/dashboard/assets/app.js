@@ -10,6 +10,7 @@ import { showTiles } from "./figures.js";
 import { clock } from "./format.js";
 import { showGroups } from "./groups.js";
 import { everyEpoch, showIncidents } from "./incidents.js";
+import { Limits } from "./limits.js";
 import { Missing } from "./missing.js";
 import { Names } from "./names.js";
 import { showNotices } from "./notices.js";
@@ -29,6 +30,7 @@ const names = new Names(draw);
 const breakdown = new Breakdown(draw);
 const tail = new Tail(draw, names);
 const missing = new Missing(draw);
+const limits = new Limits();
 const newestEpoch = () => feed.newestEpoch();
 const controls = new Controls(names, newestEpoch);
 // The stream has single epochs, for the charts. A past moment or a window is asked for beside it.
@@ -97,6 +99,7 @@ function draw() {
   breakdown.show(answer, present, held, newestEpoch());
   tail.show(answer, held, newestEpoch());
   missing.show(present);
+  limits.show(feed.connected && feed.node);
   showIncidents(range, healed ? everyEpoch(held, Number(view.range), feed.past) : [], healed ? steps.loading : feed.past.loading);
   showAge(answer);
 }

@@ -1,0 +1,244 @@
+package agent
+
+// This file gives the node its limits, and saves what keys have used of their quotas.
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"peerstat/api"
+	"peerstat/internal/base/clock"
+	"peerstat/internal/host/store"
+	"peerstat/internal/protocol/limit"
+)
+
+const (
+	// ledgerFile is a log of the ledger's changes.
+	ledgerFile = "ledger"
+	// A change is saved within ledgerGap, and an urgent one within urgentGap.
+	ledgerGap, urgentGap = time.Second, 10 * time.Millisecond
+	// The log is rewritten once it has grown by as much as it had then, and ledgerGrowth more.
+	ledgerGrowth = 1 << 20
+	// statusKeys is how many keys of each limit the status names.
+	statusKeys = 20
+)
+
+// A ledger belongs to a fleet. Its folder's name has the owner's hash, so that another fleet leaves it alone.
+var ledgerFolders = store.FleetFolders{Prefix: "quotas-", Numbered: regexp.MustCompile(`^quotas$`)}
+
+// limits is empty until the node takes part in limits.
+type limits struct {
+	gate atomic.Pointer[limit.Gate]
+	// restored is the gate that has an earlier process's ledger, if there is one.
+	restored *limit.Gate
+	// closing is closed for the last save, and ended after it.
+	closing, ended chan struct{}
+}
+
+func (a *Agent) ledgerOwner() store.Owner {
+	owner := a.owner()
+	return store.Owner{Network: owner.Network, Keys: owner.Keys}
+}
+
+// restoreLimits reads the saved ledger. If that has anything the node takes part at once, to pass it on.
+func (a *Agent) restoreLimits(isCopy bool) {
+	if a.keeper.dir == "" {
+		return
+	}
+	path, _ := ledgerFolders.Choose(a.keeper.dir, a.ledgerOwner())
+	file, err := store.NewDir(path).Read(ledgerFile)
+	if len(file) > 0 {
+		a.limits.restored = limit.NewGate(a.cfg.Epoch, rand.Uint64())
+		err = a.limits.restored.Ledger.Restore(file, isCopy)
+	}
+	a.set(err != nil && !store.IsAbsent(err), "quotas_damaged", "some of %s cannot be read: %v. The node takes what has been used of quotas from its peers. "+
+		"Check the disk and --data-dir's permissions; the notice ends at the next start", filepath.Join(path, ledgerFile), err)
+	if a.limits.restored != nil {
+		a.drive(func(now clock.Time) { a.node.UseLimits(now, nil) })
+	}
+}
+
+// openGate is node.Config's Gate.
+func (a *Agent) openGate() *limit.Gate {
+	l := &a.limits
+	gate := l.restored
+	if gate == nil {
+		gate = limit.NewGate(a.cfg.Epoch, rand.Uint64())
+	}
+	if a.keeper.dir != "" {
+		l.closing, l.ended = make(chan struct{}), make(chan struct{})
+		go a.saveLedger(&gate.Ledger)
+	}
+	l.gate.Store(gate)
+	return gate
+}
+
+// saveLedger returns after the last save.
+func (a *Agent) saveLedger(ledger *limit.Ledger) {
+	l := &a.limits
+	defer close(l.ended)
+	var log ledgerLog
+	hasChanged := false
+	for isLast := false; !isLast; time.Sleep(urgentGap) {
+		if log.err == nil {
+			select {
+			case <-ledger.Unsaved:
+				hasChanged = true
+			case <-l.closing:
+			}
+		}
+		if !hasChanged && len(ledger.Unsaved) == 0 {
+			return // A node that has only rates leaves no file.
+		}
+		select {
+		case <-time.After(ledgerGap):
+		case <-ledger.Urgent:
+		case <-l.closing:
+			isLast = true
+		}
+		log.save(ledger, a.keeper.dir, a.ledgerOwner())
+		a.set(log.err != nil, "quotas_unsaved", "what keys have used of their quotas cannot be saved: %v. "+
+			"After a restart this node has only what its peers know. Free some space or make --data-dir writable", log.err)
+	}
+	log.dir.Close()
+}
+
+// ledgerLog is the file that a ledger is saved in.
+type ledgerLog struct {
+	path string
+	dir  *store.Dir
+	// keys are those that the folder's stamp names.
+	keys []string
+	// room is how much may be appended before the file is rewritten.
+	room int
+	err  error
+}
+
+func (l *ledgerLog) save(ledger *limit.Ledger, dataDir string, owner store.Owner) {
+	// An append that has failed may have left half a frame.
+	rewrites := ledger.HasExpired.Swap(false) || l.room <= 0 || l.err != nil
+	changes := ledger.Changes(rewrites)
+	if l.dir == nil {
+		l.path, _ = ledgerFolders.Choose(dataDir, owner)
+		l.dir = store.NewDir(l.path)
+	}
+	if rewrites {
+		l.room, l.err = len(changes)+ledgerGrowth, l.dir.Replace(ledgerFile, changes)
+	} else if changes != nil {
+		l.room, l.err = l.room-len(changes), errors.Join(l.dir.Append(ledgerFile, changes), l.dir.Sync(ledgerFile))
+	}
+	if l.err == nil && !slices.Equal(l.keys, owner.Keys) {
+		if l.err = store.Stamp(l.path, owner); l.err == nil {
+			l.keys = owner.Keys
+		}
+	}
+}
+
+// restampLedger has the ledger's folder name the keys that are now in use.
+func (a *Agent) restampLedger() {
+	if gate := a.limits.gate.Load(); gate != nil {
+		outdate(gate.Ledger.Unsaved)
+	}
+}
+
+// closeLimits saves the use of quotas that no peer has taken. The node is done.
+func (a *Agent) closeLimits() {
+	a.mu.Lock()
+	a.node.CloseLimits()
+	closing, ended := a.limits.closing, a.limits.ended
+	a.mu.Unlock()
+	if closing != nil {
+		close(closing)
+		a.awaitInTime(ended, lastSaveLimit)
+	}
+}
+
+// UseLimits replaces the node's limits. An agent that has never had any stays as it is.
+func (a *Agent) UseLimits(rules []limit.Rule) {
+	if len(rules) > 0 || a.limits.gate.Load() != nil {
+		a.drive(func(now clock.Time) { a.node.UseLimits(now, rules) })
+	}
+}
+
+// noGate decides for an agent that has no limits.
+var noGate = sync.OnceValue(func() *limit.Gate { return limit.NewGate(time.Second, 0) })
+
+// Gate returns what decides requests, and the time to give it. It does not wait for the node.
+func (a *Agent) Gate() (*limit.Gate, clock.Time) {
+	gate, now := a.limits.gate.Load(), time.Now()
+	if gate == nil {
+		gate = noGate()
+	}
+	return gate, clock.Time{Mono: now.Sub(a.started), Wall: time.Duration(now.UnixNano())}
+}
+
+// Limits returns the node's limits, with up to so many keys of each one's rates, and of its quotas.
+func (a *Agent) Limits(keys int) api.Limits {
+	gate, now := a.Gate()
+	return limitsOf(gate.Status(now.Wall), keys)
+}
+
+func (a *Agent) addLimits(s *api.Status) {
+	if a.limits.gate.Load() == nil {
+		return
+	}
+	gate, now := a.Gate()
+	status := gate.Status(now.Wall)
+	if len(status.Rules) > 0 {
+		s.Limits = new(limitsOf(status, statusKeys))
+		s.Drops["limit_request_uncounted"] = status.Uncounted
+	}
+	s.Drops["quota_key_forgotten"] = status.Forgotten
+}
+
+func limitsOf(s limit.Status, keys int) api.Limits {
+	checksum := func(sum uint32) string { return fmt.Sprintf("%08x", sum) }
+	amount := func(v float64) *float64 {
+		if v == limit.Unlimited {
+			return nil
+		}
+		return &v
+	}
+	all := api.Limits{Limits: []api.Limit{}, Versions: []api.LimitsVersion{}, Epoch: s.Epoch, Nodes: s.Nodes, Partial: s.Partial, Omitted: s.Omitted}
+	if s.Version != 0 {
+		all.Version = checksum(s.Version)
+	}
+	for _, v := range s.Versions {
+		all.Versions = append(all.Versions, api.LimitsVersion{Version: checksum(v.Checksum), Nodes: v.Nodes, Example: v.Example})
+	}
+	for _, r := range s.Rules {
+		l := api.Limit{
+			Name: r.Name, Rate: amount(r.Rate), Quota: amount(r.Quota), Per: string(r.Per), Resets: r.Ends, Overrides: len(r.Overrides),
+			Allowed: r.Decisions[limit.Allowed], OverRate: r.Decisions[limit.OverRate], OverQuota: r.Decisions[limit.OverQuota],
+			Rates: []api.KeyRate{}, Quotas: []api.KeyQuota{}, More: max(len(r.Rates)-keys, 0) + max(len(r.Quotas)-keys, 0),
+		}
+		if r.Per != "" {
+			l.Zone = r.Zone.String()
+		}
+		for i, k := range r.Rates {
+			if k.Pass < 1 {
+				l.Throttled++
+			}
+			if i < keys {
+				l.Rates = append(l.Rates, api.KeyRate(k))
+			}
+		}
+		for i, k := range r.Quotas {
+			if k.Used >= k.Quota {
+				l.Spent++
+			}
+			if i < keys {
+				l.Quotas = append(l.Quotas, api.KeyQuota(k))
+			}
+		}
+		all.Limits = append(all.Limits, l)
+	}
+	return all
+}

@@ -1,0 +1,68 @@
+package limit
+
+// This file saves a ledger, as a log of postings in which the last of each account stands.
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"peerstat/internal/base/disk"
+)
+
+// Changes returns what to append to the saved ledger for the accounts that have changed since the last call, or nil.
+// With all set it returns the whole file.
+func (l *Ledger) Changes(all bool) []byte {
+	for _, c := range []chan struct{}{l.Unsaved, l.Urgent} {
+		select {
+		case <-c:
+		default:
+		}
+	}
+	var postings []posting
+	note := func(_ *shard, s Subject, a *account) {
+		if a != nil && (a.isUnsaved || all && (a.isShared() || a.held > 0)) {
+			a.isUnsaved, postings = false, append(postings, posting{s, a.standing, a.held, a.quota})
+		}
+	}
+	if all {
+		l.each(note)
+	}
+	for i := range l.shards {
+		sh := &l.shards[i]
+		sh.mu.Lock()
+		for _, s := range sh.unsaved {
+			note(sh, s, sh.accounts[s])
+		}
+		sh.unsaved = nil
+		sh.mu.Unlock()
+	}
+	var file []byte
+	for chunk := range slices.Chunk(sorted(postings), maxRows) {
+		file = disk.AppendFrame(file, appendPostings([]byte{recordFormat}, chunk))
+	}
+	return file
+}
+
+// Restore takes all that it can read of an earlier process's file. From a copy of a disk it takes no held use,
+// which the original may have passed on.
+func (l *Ledger) Restore(file []byte, isCopy bool) (err error) {
+	for record, isSound := range disk.AllFrames(file) {
+		if !isSound {
+			err = errors.New("a checksum is wrong")
+			continue
+		}
+		postings, readErr := readRecord(record)
+		err = cmp.Or(err, readErr)
+		for _, p := range postings {
+			l.update(p.Subject, func(sh *shard, a *account) {
+				l.raise(sh, p.Subject, a, p.standing)
+				if !isCopy {
+					a.held, a.quota = p.held, p.quota
+				}
+			})
+		}
+	}
+	signal(l.Unsaved)
+	return err
+}
