@@ -84,7 +84,7 @@ type round struct {
 
 // nextList returns the list that follows last. It takes the listed subjects out of sums.
 func nextList(last *list, sums map[Subject]*count, side Side, epoch time.Duration, used func(Subject) float64) *list {
-	next := &list{rank: rank{side.Epoch, side.Counted}}
+	next := &list{rank: rank{side.Epoch, side.Counted}, hasMajority: side.Majority}
 	r := round{Side: side, epoch: epoch, elapsed: float64(min(max(side.Epoch-last.epoch, 1), staleEpochs)), used: used}
 	if side.Partial {
 		// Restarts wipe the nodes' usual rates, so unseen is found again only when the cut itself has changed.

@@ -28,6 +28,8 @@ type downward struct {
 	children []child
 	// isBehind is set while a child has shown a better list, and has yet to send it.
 	isBehind bool
+	// isInStep is set while the ledger has all that the root had when it made the list in force.
+	isInStep bool
 	// askAt is when the node may next ask, and askedFor the last epoch whose list it has asked for.
 	askAt    time.Duration
 	askedFor int64
@@ -54,8 +56,11 @@ func (s *Service) adopt(peer link.Peer, has rank) {
 }
 
 // enforce puts a list in force, and passes it on.
-func (s *Service) enforce(l *list) {
-	s.list, s.down.isBehind = l, false
+func (s *Service) enforce(l *list, isInStep bool) {
+	s.list, s.down.isBehind, s.down.isInStep = l, false, isInStep
+	if isInStep {
+		s.caughtUp()
+	}
 	s.gate.enforce(l)
 	s.diagnose()
 	s.passDown()
@@ -70,7 +75,8 @@ func (s *Service) passDown() {
 	for i := range s.down.children {
 		if c := &s.down.children[i]; s.list.follows(c.has) {
 			if body == nil {
-				body = append(binary.BigEndian.AppendUint32([]byte{formList}, s.gate.Ledger.checksum()), s.list.encoded...)
+				body = binary.BigEndian.AppendUint32(wire.AppendBool([]byte{formList}, s.down.isInStep), s.gate.Ledger.checksum())
+				body = append(body, s.list.encoded...)
 			}
 			c.has = s.list.rank
 			s.deliver(c.Peer, body, s.part(1))
@@ -79,16 +85,15 @@ func (s *Service) passDown() {
 }
 
 func (s *Service) takeList(from link.Peer, r *wire.Reader) error {
-	checksum := r.Uint32()
+	isInStep, checksum := r.Bool(), r.Uint32()
 	l, err := readList(bytes.Clone(r.Rest()))
 	if err != nil || !l.follows(s.list.rank) || l.epoch >= s.open {
 		return err
 	}
 	s.gate.Ledger.merge(l.changes, false)
-	s.enforce(l)
-	if s.gate.Ledger.checksum() == checksum {
-		s.caughtUp()
-	} else {
+	isAlike := s.gate.Ledger.checksum() == checksum
+	if s.enforce(l, isInStep && isAlike); !isInStep || !isAlike {
+		s.down.askAt = 0
 		s.ask(from)
 	}
 	return nil
@@ -112,20 +117,21 @@ func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
 		encoded = s.list.encoded
 	}
 	which, postings := s.gate.Ledger.differing(&checksums, maxState)
-	isSure := s.list.epoch != 0 && s.down.catchUpBy == 0 && len(postings) < maxState
-	body := wire.AppendBytes(wire.AppendBytes(wire.AppendBool([]byte{formState}, isSure), encoded), which)
+	body := s.list.rank.append(wire.AppendBool([]byte{formState}, s.down.isInStep && len(postings) < maxState))
+	body = wire.AppendBytes(wire.AppendBytes(body, encoded), which)
 	s.deliver(from, appendPostings(body, postings), s.part(1))
 	return nil
 }
 
 func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
-	isSure, encoded, which, postings := r.Bool(), r.Bytes(link.MaxMessage), r.Bytes(shards), readPostings(r)
+	isInStep, has, encoded, which, postings := r.Bool(), readRank(r), r.Bytes(link.MaxMessage), r.Bytes(shards), readPostings(r)
 	if r.Err() != nil {
 		return r.Err()
 	}
 	s.gate.Ledger.reconcile(which, postings)
 	s.gate.Ledger.expire(s.closedAt())
-	if isSure {
+	if isInStep {
+		s.down.isInStep = s.down.isInStep || has == s.list.rank
 		s.caughtUp()
 	}
 	if len(postings) >= maxState { // There is more.
@@ -137,7 +143,7 @@ func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
 	}
 	l, err := readList(bytes.Clone(encoded))
 	if err == nil && l.outranks(s.list.rank) && l.epoch < s.open {
-		s.enforce(l)
+		s.enforce(l, isInStep)
 	}
 	return err
 }

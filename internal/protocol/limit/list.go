@@ -30,6 +30,8 @@ func (r rank) outranks(o rank) bool {
 // list is what a root has decided in one epoch. It is immutable.
 type list struct {
 	rank
+	// hasMajority is set if the answer was a majority's.
+	hasMajority bool
 	// partial counts the partial answers in a row, and basis is the nodes of the one from which the entries have unseen.
 	partial, basis int
 	// entries are sorted. omitted is how many more keys are over their limits, or have found no room in the ledger.

@@ -204,7 +204,7 @@ func readReport(r *wire.Reader) *report {
 }
 
 func (l *list) encode() []byte {
-	b := wire.AppendInt(wire.AppendInt(wire.AppendInt(l.rank.append(nil), l.partial), l.basis), l.omitted)
+	b := wire.AppendInt(wire.AppendInt(wire.AppendInt(wire.AppendBool(l.rank.append(nil), l.hasMajority), l.partial), l.basis), l.omitted)
 	b = wire.AppendInt(l.versions.append(b), len(l.entries))
 	var t table
 	for _, e := range l.entries {
@@ -217,8 +217,8 @@ func (l *list) encode() []byte {
 // readList keeps the bytes.
 func readList(encoded []byte) (*list, error) {
 	r := wire.NewReader(encoded)
-	l := &list{rank: readRank(r), partial: r.Int(math.MaxUint8), basis: r.Int(summary.MaxNodes), omitted: r.Int(math.MaxInt32), encoded: encoded}
-	l.versions = readVersions(r)
+	l := &list{rank: readRank(r), hasMajority: r.Bool(), encoded: encoded}
+	l.partial, l.basis, l.omitted, l.versions = r.Int(math.MaxUint8), r.Int(summary.MaxNodes), r.Int(math.MaxInt32), readVersions(r)
 	l.entries = readRows(r, func(t *table, e *entry) {
 		e.Subject = t.read(r, &e.balance, &e.amount, &e.demand, &e.admitted, &e.usual, &e.balance, &e.remembered, &e.pass, &e.unseen, &e.estimate)
 		if e.listed, e.throttled = r.Byte(), r.Byte(); e.amount == 0 {

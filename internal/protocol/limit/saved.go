@@ -20,19 +20,25 @@ func (l *Ledger) Changes(all bool) []byte {
 		}
 	}
 	var postings []posting
-	note := func(_ *shard, s Subject, a *account) {
-		if a != nil && (a.isUnsaved || all && (a.isShared() || a.held > 0)) {
-			a.isUnsaved, postings = false, append(postings, posting{s, a.standing, a.held, a.quota})
-		}
-	}
-	if all {
-		l.each(note)
+	note := func(s Subject, a *account) {
+		postings = append(postings, posting{s, a.standing, a.held, a.quota})
 	}
 	for i := range l.shards {
 		sh := &l.shards[i]
 		sh.mu.Lock()
 		for _, s := range sh.unsaved {
-			note(sh, s, sh.accounts[s])
+			if a := sh.accounts[s]; a != nil && a.isUnsaved {
+				if a.isUnsaved = false; !all {
+					note(s, a)
+				}
+			}
+		}
+		if all {
+			for s, a := range sh.accounts {
+				if a.isShared() || a.held > 0 {
+					note(s, a)
+				}
+			}
 		}
 		sh.unsaved = nil
 		sh.mu.Unlock()

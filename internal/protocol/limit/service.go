@@ -96,7 +96,7 @@ func (s *Service) advance(closed int64) {
 	s.closeEpoch(open)
 	s.down.children, s.down.isBehind = nil, false
 	if age := open - 1 - s.list.epoch; s.list.epoch != 0 && (age > staleEpochs || age < 0) {
-		s.enforce(&list{})
+		s.enforce(&list{}, false)
 	}
 }
 

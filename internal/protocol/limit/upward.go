@@ -336,13 +336,14 @@ func (s *Service) stepRoot() time.Duration {
 	ledger := &s.gate.Ledger
 	ledger.expire(s.closedAt())
 	next := nextList(s.list, u.pile, side, s.Epochs.Length, ledger.used)
-	// Use that is added to an old sum is lost when a newer one comes. Only a root that has had the fleet's last list has its ledger.
-	mayBook := side.Majority && 2*s.list.nodes > side.Counted && !s.down.isBehind
+	// Use that is added to an old sum is lost when a newer one comes. So a root that may lack the majority's last ledger
+	// books nothing in this round, in which its children compare theirs with it.
+	mayBook := side.Majority && s.list.hasMajority && s.down.isInStep && !s.down.isBehind
 	changes, omitted := ledger.publish(mayBook, func(subject Subject) bool { return next.find(subject) != nil })
 	next.changes, next.omitted, next.versions = changes, next.omitted+omitted, u.versions
 	next.encoded = next.encode()
 	u.pile, u.versions, u.isReleased = map[Subject]*count{}, nil, false
-	s.enforce(next)
+	s.enforce(next, true)
 	return clock.Never
 }
 
