@@ -26,6 +26,7 @@ type machine struct {
 	// gate is nil until the process takes part in limits, and isNew is set until it has been given its rules.
 	gate  *limit.Gate
 	isNew bool
+	node  *node.Node
 	// born is the process's clock less the world's.
 	born clock.Time
 	// disk is the saved ledger.
@@ -56,7 +57,13 @@ func (f *Fleet) Step() error {
 	for i := range f.machines {
 		switch m := &f.machines[i]; {
 		case !f.Running(i):
+			if m.node != nil && m.gate != nil && m.node.Done() {
+				m.node.CloseLimits()
+				m.disk = append(m.disk, m.gate.Ledger.Changes(false)...)
+			}
+			m.node = nil
 		case m.isNew:
+			f.With(i, func(n *node.Node, _ clock.Time) { m.node = n })
 			if rules := f.Rules(i); len(rules)+len(m.disk) > 0 {
 				f.Use(i, rules)
 			}

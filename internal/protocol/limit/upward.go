@@ -338,7 +338,9 @@ func (s *Service) stepRoot() time.Duration {
 	next := nextList(s.list, u.pile, side, s.Epochs.Length, ledger.used)
 	// Use that is added to an old sum is lost when a newer one comes. So a root that may lack the majority's last ledger
 	// books nothing in this round, in which its children compare theirs with it.
-	mayBook := side.Majority && s.list.hasMajority && s.down.isInStep && !s.down.isBehind
+	// Nor does one that may have been cut off or paused since the answer.
+	isCurrent := s.list.hasMajority && s.down.isInStep && !s.down.isBehind
+	mayBook := side.Majority && isCurrent && 2*heard > s.list.versions.nodes() && s.Now.Mono < s.sideAt+s.part(takeWait)
 	changes, omitted := ledger.publish(mayBook, func(subject Subject) bool { return next.find(subject) != nil })
 	next.changes, next.omitted, next.versions = changes, next.omitted+omitted, u.versions
 	next.encoded = next.encode()
