@@ -1,0 +1,91 @@
+package limit
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+
+	"peerstat/internal/base/wire"
+)
+
+func nothingUsed(Subject) float64 { return 0 }
+
+var whole = Side{Epoch: 1, Counted: 10, Expected: 10, Majority: true}
+
+func TestAListThatOverflowsKeepsTheKeysFurthestOver(t *testing.T) {
+	sums := map[Subject]*count{{Limit: "api", Key: "near"}: {amount: 1, admitted: 9}, {Limit: "api", Key: "light"}: {amount: 1, admitted: 1}}
+	for i := range MaxListed + 5 {
+		sums[Subject{Limit: "api", Key: fmt.Sprint(i)}] = &count{amount: 1, admitted: float64(100 + i)}
+	}
+	l := nextList(&list{}, sums, whole, testEpoch, nothingUsed)
+	has := func(key string) bool { return l.find(Subject{Limit: "api", Key: key}) != nil }
+	if len(l.entries) != MaxListed || l.omitted != 5 || has("4") || !has("5") || has("near") {
+		t.Errorf("%d are listed and %d omitted", len(l.entries), l.omitted)
+	}
+}
+
+func TestAKeyThatCalmsDownLeavesTheList(t *testing.T) {
+	acme, l := Subject{Limit: "api", Key: "acme"}, &list{}
+	for side := whole; side.Epoch < 100; side.Epoch++ {
+		c := &count{amount: 50, admitted: 100}
+		if side.Epoch == 1 {
+			c.admitted = 1e6
+		}
+		if l = nextList(l, map[Subject]*count{acme: c}, side, testEpoch, nothingUsed); side.Epoch == 1 && l.find(acme).pass > 0.001 {
+			t.Fatalf("a flood has the entry %+v", l.find(acme))
+		}
+	}
+	if len(l.entries) > 0 {
+		t.Errorf("after 99 quiet epochs it has the entry %+v", l.entries[0])
+	}
+}
+
+func TestAfterAHealTheLargerSidesListStands(t *testing.T) {
+	large, small := rank{epoch: 10, nodes: 90}, rank{epoch: 11, nodes: 10}
+	if !large.outranks(small) || small.outranks(large) || large.outranks(rank{20, 10}) || !small.outranks(rank{}) {
+		t.Error("lists are ranked wrongly")
+	}
+}
+
+func samplesOf() (*report, *list) {
+	rate, quota := Subject{"api", "acme", 0}, Subject{"api", "acme-é", 2e9}
+	vs, postings := versions{{7, 3, "fra-1"}}, []posting{{Subject: quota, standing: standing{MaxAmount - 1, MaxAmount}}}
+	m := &report{1, 2, 3, rank{4, 5}, vs, []row{{rate, count{0.5, 1, 2, 3, 0.25, 0}}, {quota, count{amount: 9, owed: 4}}}, postings}
+	l := &list{
+		rank: rank{1, 2}, hasMajority: true, partial: 3, basis: 4, omitted: 5, versions: vs, changes: postings,
+		entries: []entry{{rate, 1, 2, 3, 4, 5, 6, 7, -8, 9, 0.5, 0}, {Subject: quota, amount: 1, listed: 1, estimate: 11}},
+	}
+	l.encoded = l.encode()
+	return m, l
+}
+
+func TestMessagesAreReadAsWritten(t *testing.T) {
+	m, l := samplesOf()
+	if got := readReport(wire.NewReader(m.encode()[1:])); !reflect.DeepEqual(got, m) {
+		t.Errorf("the report %+v is read as %+v", m, got)
+	}
+	if got, err := readList(l.encoded); err != nil || !reflect.DeepEqual(got, l) {
+		t.Errorf("the list %+v is read as %+v (%v)", l, got, err)
+	}
+}
+
+// Whatever a peer sends, the list that a root makes of it must be one that every node can read.
+func FuzzARootsListCanBeRead(f *testing.F) {
+	m, l := samplesOf()
+	f.Add(m.encode()[1:], l.encoded)
+	f.Fuzz(func(t *testing.T, reported, listed []byte) {
+		r := wire.NewReader(reported)
+		m, sums := readReport(r), map[Subject]*count{}
+		last, err := readList(listed)
+		if r.Err() != nil || err != nil {
+			return
+		}
+		for _, row := range m.rows {
+			sums[row.Subject] = &row.count
+		}
+		side := Side{Epoch: 1, Counted: 1, Expected: 3, Partial: m.serial%2 == 0}
+		if _, err := readList(nextList(last, sums, side, testEpoch, nothingUsed).encode()); err != nil {
+			t.Error(err)
+		}
+	})
+}
