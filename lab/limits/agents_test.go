@@ -50,7 +50,7 @@ func startAgents(t *testing.T, nodes int, config string) *fleet.Fleet {
 
 func TestAQuotaIsExactOnOneAgentAndOutlastsItsRestarts(t *testing.T) {
 	t.Parallel()
-	f := startAgents(t, 1, testtool.File(t, `limits: [{name: daily, quota: 10, per: day, tz: `+midday()+`}]`))
+	f := startAgents(t, 1, testtool.File(t, `limits: [{name: daily, quota: 10, per: day, tz: `+testtool.MiddayZone()+`}]`))
 	expect := func(key string, cost uint64, allowed bool) {
 		t.Helper()
 		if d := decide(t, clientOf(t, f.URL(0)), "daily", key, cost); d.Allowed != allowed || !allowed && d.Over != api.OverQuota {
@@ -71,7 +71,7 @@ func TestAQuotaIsExactOnOneAgentAndOutlastsItsRestarts(t *testing.T) {
 
 func TestAnAgentWithAnEmptyDiskLearnsOfASpentQuota(t *testing.T) {
 	t.Parallel()
-	f := startAgents(t, 3, testtool.File(t, `limits: [{name: daily, quota: 10, per: day, tz: `+midday()+`}]`))
+	f := startAgents(t, 3, testtool.File(t, `limits: [{name: daily, quota: 10, per: day, tz: `+testtool.MiddayZone()+`}]`))
 	knows := func(node int) {
 		t.Helper()
 		testtool.Eventually(t, func() (bool, string) {

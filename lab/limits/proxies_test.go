@@ -19,15 +19,12 @@ import (
 
 func TestMain(m *testing.M) { fleettest.Main(m) }
 
-// midday returns a zone in which the day is far from its end.
-func midday() string { return fmt.Sprintf("Etc/GMT%+d", time.Now().UTC().Hour()-12) }
-
 func TestBehindNginxAndHAProxy(t *testing.T) {
 	t.Parallel()
 	for _, program := range proxies.Programs {
 		testtool.Need(t, program)
 	}
-	config := testtool.File(t, `limits: [{name: api, rate: 1/m, per: day, tz: `+midday()+`, overrides: {
+	config := testtool.File(t, `limits: [{name: api, rate: 1/m, per: day, tz: `+testtool.MiddayZone()+`, overrides: {
 		free: {rate: unlimited}, "a&limit=b": {rate: unlimited}, blocked: {rate: 0}, metered: {rate: unlimited, quota: 20}}}]`)
 	f := fleettest.Start(t, fleettest.Scenario(t, scenario.Options{Nodes: 3, Epoch: time.Second}), "--config", config)
 	var served atomic.Int64
