@@ -64,7 +64,8 @@ func Launch(ctx context.Context, t Trial, command []string) (_ Result, err error
 	err = e.load(tr)
 	playing.Wait()
 	result := tr.result()
-	result.Notes = []string{fmt.Sprintf("%s, seed %d: %d requests, of which %d found no proxy", t.Fault, t.Seed, e.sent.Load(), e.failed.Load())}
+	result.Notes = []string{fmt.Sprintf("%s, seed %d: %d requests, of which %d left over a second late, and %d found no proxy",
+		t.Fault, t.Seed, e.sent.Load(), e.late.Load(), e.failed.Load())}
 	return result, errors.Join(err, playErr)
 }
 
@@ -73,8 +74,8 @@ type edge struct {
 	*fleet.Fleet
 	dir, backend string
 	// proxies has nil for a machine that is down.
-	proxies      []atomic.Pointer[Proxy]
-	sent, failed atomic.Int64
+	proxies            []atomic.Pointer[Proxy]
+	sent, late, failed atomic.Int64
 }
 
 func (e *edge) startProxy(machine int) error {
@@ -126,7 +127,7 @@ func (e *edge) load(tr *traffic) (err error) {
 	for range senders {
 		sending.Go(func() {
 			for r := range requests {
-				e.send(client, r)
+				e.send(client, r, tr)
 			}
 		})
 	}
@@ -140,8 +141,17 @@ func (e *edge) load(tr *traffic) (err error) {
 }
 
 // send makes a request. As behind a load balancer, the next machine takes it if one is down.
-func (e *edge) send(client *http.Client, r request) {
+// A request that the busy host has held up counts in the second in which it is really sent.
+func (e *edge) send(client *http.Client, r request, tr *traffic) {
 	e.sent.Add(1)
+	if second := int((e.Now() - tr.onset()) / time.Second); second > r.second {
+		if second > r.second+1 {
+			e.late.Add(1)
+		}
+		if r.second = second; second >= tr.seconds() {
+			return
+		}
+	}
 	for try := range e.proxies {
 		if p := e.proxies[(r.machine+try)%len(e.proxies)].Load(); p != nil {
 			if reply, err := p.Get(client, r.key); err == nil {

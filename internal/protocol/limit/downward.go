@@ -103,7 +103,7 @@ func (s *Service) takeList(from link.Peer, r *wire.Reader) error {
 func (s *Service) ask(peer link.Peer) {
 	if d := &s.down; s.Now.Mono >= d.askAt {
 		d.askAt = s.Now.Mono + min(askGap, s.part(rootWait))
-		s.deliver(peer, appendChecksums(s.list.rank.append([]byte{formAsk}), s.gate.Ledger.checksums()), s.part(takeWait))
+		s.deliver(peer, appendChecksums(s.list.rank.append([]byte{formAsk}), s.gate.Ledger.checksums()), s.part(1))
 	}
 }
 

@@ -152,7 +152,7 @@ func (s *Service) diagnose() {
 			others = append(others, v)
 		}
 	}
-	if s.version != 0 && same > 0 && len(others) > 0 {
+	if s.version != 0 && len(s.list.versions) > 1 {
 		differ = fmt.Sprintf("this node's limits are those of %d of %d nodes, and others, such as %q, have different ones. "+
 			"Where they differ a key may get the higher. Give all the same, and send SIGHUP", same, s.list.versions.nodes(), others[0].Example)
 	}

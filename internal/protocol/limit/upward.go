@@ -19,15 +19,15 @@ const (
 	leafWait, gatherWait = 0.01, 0.025
 	// A root decides once all have reported, or after rootWait. If most have not, it waits until lastWait.
 	rootWait, lastWait = 0.15, 0.45
-	// takeWait is how long a peer has to take a report.
-	takeWait = 0.5
+	// A root that decides later than lateRoot has been paused.
+	lateRoot = 0.5
 )
 
 const (
 	// leastRootWait covers a round trip across the world, if the epoch has room for it.
 	leastRootWait = 800 * time.Millisecond
-	// ackWait is how much longer than takeWait the sender waits to hear that a report was taken.
-	ackWait = 3 * time.Second
+	// A peer has takeWait to take a report, and its sender waits ackWait longer to hear of that.
+	takeWait, ackWait = 5 * time.Second, 3 * time.Second
 	// handOverGap is how often a process that is stopping passes on what it has admitted since.
 	handOverGap = 100 * time.Millisecond
 )
@@ -84,7 +84,7 @@ func (s *Service) closeEpoch(open int64) {
 	u.own, u.isCollected, u.versions, u.parent, u.isReleased = s.gate.close(), false, nil, link.Peer{}, false
 	u.wasParent, u.flushAt = len(s.down.children) > 0, 0
 	maps.DeleteFunc(u.receipts, func(_ receipt, epoch int64) bool {
-		return s.Epochs.Close(epoch)+s.Epochs.Length+2*ackWait < s.Now.Wall || epoch > open
+		return s.Epochs.Close(epoch)+takeWait+2*ackWait < s.Now.Wall || epoch > open
 	})
 }
 
@@ -228,13 +228,13 @@ func (s *Service) flush(to link.Peer) {
 	news := slices.CompactFunc(u.news, func(a, b posting) bool { return a.Subject == b.Subject })
 	for isFirst := true; isFirst || len(rows)+len(news) > 0; isFirst = false {
 		u.serial++
-		m := &report{serial: u.serial, epoch: s.open - 1, takeBy: (s.Now.Wall + s.part(takeWait)).Milliseconds(), has: s.list.rank}
+		m := &report{serial: u.serial, epoch: s.open - 1, takeBy: (s.Now.Wall + takeWait).Milliseconds(), has: s.list.rank}
 		m.rows, rows = rows[:min(len(rows), maxRows)], rows[min(len(rows), maxRows):]
 		m.news, news = news[:min(len(news), maxRows)], news[min(len(news), maxRows):]
 		if len(rows)+len(news) == 0 { // The root takes these for a sign that all has come.
 			m.versions = u.versions
 		}
-		within := s.part(takeWait) + ackWait
+		const within = takeWait + ackWait
 		u.deliveries = append(u.deliveries, delivery{s.deliver(to, m.encode(), within), m, s.Now.Mono + within})
 	}
 	u.pile, u.versions, u.news = map[Subject]*count{}, nil, nil
@@ -315,11 +315,13 @@ func (s *Service) takeReport(from link.Sender, r *wire.Reader) error {
 // stepRoot makes the epoch's list when it is time.
 func (s *Service) stepRoot() time.Duration {
 	u, side := &s.up, s.side
+	if u.isDue {
+		s.holdPile()
+	}
 	u.isDue, u.news = false, nil
 	// A side that has only just lost most of the fleet is often back by the next epoch. So the list stands, and the counts are carried.
 	isJustCut := s.list.epoch == side.Epoch-1 && 2*side.Counted < s.list.nodes
 	if s.list.epoch >= side.Epoch || isJustCut || s.version == 0 && len(s.down.children) == 0 {
-		s.holdPile()
 		return clock.Never
 	}
 	heard, wait := u.versions.nodes(), max(s.part(rootWait), min(leastRootWait, s.part(lastWait)))
@@ -340,7 +342,7 @@ func (s *Service) stepRoot() time.Duration {
 	// books nothing in this round, in which its children compare theirs with it.
 	// Nor does one that may have been cut off or paused since the answer.
 	isCurrent := s.list.hasMajority && s.down.isInStep && !s.down.isBehind
-	mayBook := side.Majority && isCurrent && 2*heard > s.list.versions.nodes() && s.Now.Mono < s.sideAt+s.part(takeWait)
+	mayBook := side.Majority && isCurrent && 2*heard > s.list.versions.nodes() && s.Now.Mono < s.sideAt+s.part(lateRoot)
 	changes, omitted := ledger.publish(mayBook, func(subject Subject) bool { return next.find(subject) != nil })
 	next.changes, next.omitted, next.versions = changes, next.omitted+omitted, u.versions
 	next.encoded = next.encode()
