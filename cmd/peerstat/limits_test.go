@@ -1,12 +1,18 @@
 package main
 
 import (
+	"bufio"
 	"encoding/binary"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"peerstat/api"
 	"peerstat/internal/host/seal"
@@ -52,6 +58,80 @@ func TestAllowSaysWhatIsWrongWithARequest(t *testing.T) {
 	}
 	if status, _ := p.do("POST", "/v1/allow?limit=api&key=a", ""); status != http.StatusMethodNotAllowed {
 		t.Errorf("a POST gives %d", status)
+	}
+}
+
+// A connection that has asked only for decisions for a while is served without net/http.
+func TestABusyConnectionGetsTheSameRepliesAndGuards(t *testing.T) {
+	t.Parallel()
+	feeder, other := seal.NewKey(), seal.NewKey()
+	tokens := writeFile(t, feeder+"\n"+other)
+	config := `limits: [{name: free, rate: unlimited}, {name: blocked, rate: 0}, {name: one, quota: 1, per: day, tz: ` + testtool.MiddayZone() + `}]`
+	p := newNetwork(t, 1, "--config", writeFile(t, config), "--token-file", tokens).nodes[0]
+	get := func(target string, headers ...string) string {
+		return "GET " + target + " HTTP/1.1\r\nHost: localhost\r\n" + strings.Join(append(headers, "\r\n"), "\r\n")
+	}
+	token := "Authorization: Bearer " + feeder
+	free := get("/v1/allow?limit=free&key=a", token)
+	conn, err := net.Dial("tcp", strings.TrimPrefix(p.url, "http://"))
+	testtool.Must(t, err)
+	defer conn.Close()
+	replies := bufio.NewReader(conn)
+	// exchange returns each reply's status, and a + for one that net/http has written.
+	exchange := func(count int, pieces ...string) (got string) {
+		t.Helper()
+		testtool.Must(t, conn.SetDeadline(time.Now().Add(patience)))
+		for _, piece := range pieces {
+			_, err := io.WriteString(conn, piece)
+			testtool.Must(t, err)
+		}
+		for range count {
+			reply, err := http.ReadResponse(replies, nil)
+			testtool.Must(t, err)
+			_, err = io.Copy(io.Discard, reply.Body)
+			testtool.Must(t, err)
+			got += fmt.Sprint(" ", reply.StatusCode, reply.Header.Get(api.OverHeader), strings.Repeat("+", len(reply.Header["Date"])))
+		}
+		return strings.TrimSpace(got)
+	}
+	warmUp := func() {
+		t.Helper()
+		for range 20 {
+			exchange(1, free)
+		}
+	}
+	testtool.Eventually(t, func() (bool, string) {
+		return exchange(1, get("/v1/allow?limit=one&key=a", token)) == "204+", "no quota is decided"
+	})
+	for _, c := range []struct{ requests, want string }{
+		{free + get("/v1/allow?limit=blocked&key=a", token) + free, "204 429rate 204"},
+		{get("/v1/allow?limit=one", token, "Peerstat-Key: b") + get("/v1/allow?limit=one", token, "Peerstat-Key: a"), "204 429quota"},
+		{get("/v1/allow?limit=one", token, "peerstat-key: b"), "429quota+"},
+		{get("/v1/allow?limit=one", token, "Peerstat-Key: c", " d") + get("/v1/allow?limit=one&key=c+d", token), "204+ 429quota+"},
+		{free + get("/v1/allow?limit=none&key=a", token) + free, "204 404+ 204+"},
+		{free + get("/healthz") + free, "204 200+ 204+"},
+		{get("/v1/allow?limit=free&key=a"), "401+"},
+		{get("/v1/allow?limit=free&key=a", token, "Origin: http://elsewhere"), "403+"},
+		{get("/v1/allow?limit=free&key=a", token, fmt.Sprint("Content-Length: ", len(free))) + free + get("/healthz"), "204+ 200+"},
+	} {
+		warmUp()
+		if got := exchange(len(strings.Fields(c.want)), c.requests); got != c.want {
+			t.Errorf("%q gives %s, want %s", c.requests, got, c.want)
+		}
+	}
+	warmUp()
+	if got := exchange(300, strings.Repeat(free, 299), free[:30], free[30:]); strings.Count(got, "204") != 300 {
+		t.Errorf("requests in pieces give %s", got)
+	}
+	warmUp()
+	testtool.Must(t, os.WriteFile(tokens, []byte(other), 0o600))
+	p.Signal(t, syscall.SIGHUP)
+	testtool.Eventually(t, func() (bool, string) {
+		status, _ := p.do("GET", "/v1/limits", "", "Authorization", "Bearer "+feeder)
+		return status == http.StatusUnauthorized, "the token is not revoked"
+	})
+	if got := exchange(1, free); got != "401+" {
+		t.Errorf("a revoked token gives %s", got)
 	}
 }
 

@@ -255,7 +255,9 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		return nil
 	}
 	node.UseLimits(o.config.file.Limits)
-	feeders.Go(limits.Register(ctx, server.Mux, node, node.WithoutReceipts()).Wait)
+	decider := limits.Register(ctx, server.Mux, node, node.WithoutReceipts())
+	server.Decide = decider.AppendReply
+	feeders.Go(decider.Wait)
 	alerts := alert.New(alert.Host{Node: node, Epoch: cfg.Epoch, Engine: alert.Live(view)})
 	alerts.Use(rules)
 	go alerts.Run(ctx)

@@ -75,6 +75,8 @@ func Listen(cfg ListenConfig, a *agent.Agent, view *render.View, log *slog.Logge
 		listen.Close(s.conns.ports)
 		return nil, err
 	}
+	s.returns = returns{addr: s.conns.ports[0].Addr(), conns: make(chan *conn), closed: make(chan struct{})}
+	s.conns.ports = append(s.conns.ports, &s.returns)
 	s.http = &http.Server{
 		Handler: s, BaseContext: s.baseContext, ConnContext: withConn, MaxHeaderBytes: maxHeader, IdleTimeout: idleTimeout,
 		ReadHeaderTimeout: headTimeout, ReadTimeout: clientTimeout, WriteTimeout: 2 * clientTimeout,

@@ -76,11 +76,7 @@ func (s *Service) allow(w http.ResponseWriter, r *http.Request) {
 		reply(w, http.StatusMethodNotAllowed, api.Error{Message: fmt.Sprintf("%s takes GET, not %.16s", Path, r.Method)})
 		return
 	}
-	q, err := readQuestion(r.URL.RawQuery, r.Header[api.KeyHeader])
-	var d limit.Decision
-	if err == nil {
-		d, err = s.decide(q)
-	}
+	d, err := s.decideQuery(r.URL.RawQuery, r.Header[api.KeyHeader])
 	switch h["Cache-Control"] = noStore; {
 	case errors.Is(err, limit.ErrUnknown):
 		reply(w, http.StatusNotFound, api.Error{Message: err.Error()})
@@ -95,6 +91,29 @@ func (s *Service) allow(w http.ResponseWriter, r *http.Request) {
 		h["Retry-After"], h[api.OverHeader] = []string{strconv.FormatInt(wholeSeconds(d.RetryAfter), 10)}, overs[d.Verdict]
 		w.WriteHeader(http.StatusTooManyRequests)
 	}
+}
+
+// AppendReply appends the bytes that allow sends for a decision, but for the date. It returns nil for a request that has an error.
+func (s *Service) AppendReply(b []byte, query string, keys []string) []byte {
+	const usual = "Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
+	d, err := s.decideQuery(query, keys)
+	switch {
+	case err != nil:
+		return nil
+	case d.Verdict == limit.Allowed:
+		return append(b, "HTTP/1.1 204 No Content\r\n"+usual+"\r\n"...)
+	}
+	b = append(b, "HTTP/1.1 429 Too Many Requests\r\n"+usual+"Content-Length: 0\r\n"+api.OverHeader+": "...)
+	b = append(append(b, overs[d.Verdict][0]...), "\r\nRetry-After: "...)
+	return append(strconv.AppendInt(b, wholeSeconds(d.RetryAfter), 10), "\r\n\r\n"...)
+}
+
+func (s *Service) decideQuery(query string, keys []string) (limit.Decision, error) {
+	q, err := readQuestion(query, keys)
+	if err != nil {
+		return limit.Decision{}, err
+	}
+	return s.decide(q)
 }
 
 func wholeSeconds(d time.Duration) int64 { return int64((d + time.Second - 1) / time.Second) }
