@@ -76,21 +76,36 @@ type round struct {
 	epoch time.Duration
 	// elapsed is the epochs since the last list.
 	elapsed float64
+	// heard is the share of the usual reports that have come. The rest are late, or went to another root, as at a heal.
+	heard float64
 	// recount is set if the side is partial, and the nodes that it lacks have changed.
 	recount bool
 	// used returns what a quota's key is known to have used, with the epoch's admissions.
 	used func(Subject) float64
 }
 
-// nextList returns the list that follows last. It takes the listed subjects out of sums.
-func nextList(last *list, sums map[Subject]*count, side Side, epoch time.Duration, used func(Subject) float64) *list {
+// heardOf returns which share of the usual reports so many are.
+func (l *list) heardOf(reports int, side Side) float64 {
+	if usual := l.reporting * float64(side.Counted); float64(reports) < usual {
+		return float64(reports) / usual
+	}
+	return 1
+}
+
+// nextList returns the list that follows last, from the sums of so many nodes' reports. It takes the listed subjects out of sums.
+func nextList(last *list, sums map[Subject]*count, reports int, side Side, epoch time.Duration, used func(Subject) float64) *list {
 	next := &list{rank: rank{side.Epoch, side.Counted}, hasMajority: side.Majority}
 	r := round{Side: side, epoch: epoch, elapsed: float64(min(max(side.Epoch-last.epoch, 1), staleEpochs)), used: used}
+	reporting := min(float64(reports)/float64(max(side.Counted, 1)), 1)
+	r.heard, next.reporting = max(last.heardOf(reports, side), trickle), max(reporting, averaged(last.reporting, reporting))
 	if side.Partial {
 		// Restarts wipe the nodes' usual rates, so unseen is found again only when the cut itself has changed.
 		next.partial, next.basis = min(last.partial+1, math.MaxUint8), last.basis
 		if r.recount = next.partial <= 2 || 10*max(side.Counted-last.basis, last.basis-side.Counted) > last.basis; r.recount {
 			next.basis = side.Counted
+		}
+		if r.recount && r.heard < nearlyAll {
+			next.basis = 0
 		}
 	}
 	keep := func(e entry, c count) {
@@ -139,7 +154,7 @@ func (r round) step(e *entry, c count) {
 	switch {
 	case isNew: // The nodes begin their averages once they have the entry.
 	case !r.Partial:
-		e.usual, e.unseen = averaged(e.usual, c.admitted), 0
+		e.usual, e.unseen = averaged(e.usual, c.admitted+e.usual*(1-r.heard)), 0
 	case r.recount:
 		e.unseen = max(e.usual-c.usual, 0)
 	}
@@ -178,9 +193,11 @@ func (r round) stepRate(e *entry, c count, isNew bool) {
 		return
 	}
 	if c.denied > 0 || e.remembered == 0 { // An epoch with no denial may be the gap between two pulses.
-		e.remembered = max(e.demand, e.remembered/2)
+		e.remembered = max(e.demand/r.heard, e.remembered*(1-r.heard/2))
 	}
-	e.pass = min(max(refill+e.balance/2, trickle*refill)/e.remembered, 1)
+	// The nodes that were not heard are taken to have admitted their share.
+	balance := e.balance - refill*(1-r.heard)
+	e.pass = min(max(refill+balance/2, trickle*refill)/e.remembered, 1)
 }
 
 func (r round) stepQuota(e *entry, c count) {

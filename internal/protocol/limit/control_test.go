@@ -17,7 +17,7 @@ func TestAListThatOverflowsKeepsTheKeysFurthestOver(t *testing.T) {
 	for i := range MaxListed + 5 {
 		sums[Subject{Limit: "api", Key: fmt.Sprint(i)}] = &count{amount: 1, admitted: float64(100 + i)}
 	}
-	l := nextList(&list{}, sums, whole, testEpoch, nothingUsed)
+	l := nextList(&list{}, sums, 10, whole, testEpoch, nothingUsed)
 	has := func(key string) bool { return l.find(Subject{Limit: "api", Key: key}) != nil }
 	if len(l.entries) != MaxListed || l.omitted != 5 || has("4") || !has("5") || has("near") {
 		t.Errorf("%d are listed and %d omitted", len(l.entries), l.omitted)
@@ -31,12 +31,32 @@ func TestAKeyThatCalmsDownLeavesTheList(t *testing.T) {
 		if side.Epoch == 1 {
 			c.admitted = 1e6
 		}
-		if l = nextList(l, map[Subject]*count{acme: c}, side, testEpoch, nothingUsed); side.Epoch == 1 && l.find(acme).pass > 0.001 {
+		if l = nextList(l, map[Subject]*count{acme: c}, 10, side, testEpoch, nothingUsed); side.Epoch == 1 && l.find(acme).pass > 0.001 {
 			t.Fatalf("a flood has the entry %+v", l.find(acme))
 		}
 	}
 	if len(l.entries) > 0 {
 		t.Errorf("after 99 quiet epochs it has the entry %+v", l.entries[0])
+	}
+}
+
+func TestReportsThatAreMissingDoNotFreeAKey(t *testing.T) {
+	acme, l, side := Subject{Limit: "api", Key: "acme"}, &list{}, whole
+	step := func(reports int) (pass float64) {
+		demand, pass := 300*float64(reports), 1.0
+		if e := l.find(acme); e != nil {
+			pass = e.pass
+		}
+		sums := map[Subject]*count{acme: {amount: 50, admitted: demand * pass, denied: demand * (1 - pass)}}
+		l = nextList(l, sums, reports, side, testEpoch, nothingUsed)
+		side.Epoch++
+		return l.find(acme).pass
+	}
+	for range 40 {
+		step(10)
+	}
+	if usual, short := step(10), step(4); short > 1.01*usual || short < 0.99*usual {
+		t.Errorf("with 4 reports of 10, %.3f of the requests pass, and otherwise %.3f", short, usual)
 	}
 }
 
@@ -52,7 +72,7 @@ func samplesOf() (*report, *list) {
 	vs, postings := versions{{7, 3, "fra-1"}}, []posting{{Subject: quota, standing: standing{MaxAmount - 1, MaxAmount}}}
 	m := &report{1, 2, 3, rank{4, 5}, vs, []row{{rate, count{0.5, 1, 2, 3, 0.25, 0}}, {quota, count{amount: 9, owed: 4}}}, postings}
 	l := &list{
-		rank: rank{1, 2}, hasMajority: true, partial: 3, basis: 4, omitted: 5, versions: vs, changes: postings,
+		rank: rank{1, 2}, hasMajority: true, partial: 3, basis: 4, omitted: 5, reporting: 0.5, versions: vs, changes: postings,
 		entries: []entry{{rate, 1, 2, 3, 4, 5, 6, 7, -8, 9, 0.5, 0}, {Subject: quota, amount: 1, listed: 1, estimate: 11}},
 	}
 	l.encoded = l.encode()
@@ -84,7 +104,7 @@ func FuzzARootsListCanBeRead(f *testing.F) {
 			sums[row.Subject] = &row.count
 		}
 		side := Side{Epoch: 1, Counted: 1, Expected: 3, Partial: m.serial%2 == 0}
-		if _, err := readList(nextList(last, sums, side, testEpoch, nothingUsed).encode()); err != nil {
+		if _, err := readList(nextList(last, sums, int(m.serial%3), side, testEpoch, nothingUsed).encode()); err != nil {
 			t.Error(err)
 		}
 	})

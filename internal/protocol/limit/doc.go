@@ -35,6 +35,8 @@ const (
 	healEpochs = 2
 	// The nodes together hold back at most 1/slack of what is left of a quota, and the root as much again.
 	slack = 32
+	// A root that has nearlyAll of the usual reports waits for no more.
+	nearlyAll = 0.95
 	// staleEpochs is how long a list stays in force when no other follows.
 	staleEpochs = 6
 )

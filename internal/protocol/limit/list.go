@@ -34,6 +34,8 @@ type list struct {
 	hasMajority bool
 	// partial counts the partial answers in a row, and basis is the nodes of the one from which the entries have unseen.
 	partial, basis int
+	// reporting is the share of an answer's nodes that usually report. The others have no limits.
+	reporting float64
 	// entries are sorted. omitted is how many more keys are over their limits, or have found no room in the ledger.
 	entries []entry
 	omitted int

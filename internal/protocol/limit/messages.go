@@ -205,7 +205,7 @@ func readReport(r *wire.Reader) *report {
 
 func (l *list) encode() []byte {
 	b := wire.AppendInt(wire.AppendInt(wire.AppendInt(wire.AppendBool(l.rank.append(nil), l.hasMajority), l.partial), l.basis), l.omitted)
-	b = wire.AppendInt(l.versions.append(b), len(l.entries))
+	b = wire.AppendInt(l.versions.append(appendNumber(b, l.reporting)), len(l.entries))
 	var t table
 	for _, e := range l.entries {
 		b = t.append(b, e.Subject, e.amount, e.demand, e.admitted, e.usual, e.balance, e.remembered, e.pass, e.unseen, e.estimate)
@@ -218,7 +218,8 @@ func (l *list) encode() []byte {
 func readList(encoded []byte) (*list, error) {
 	r := wire.NewReader(encoded)
 	l := &list{rank: readRank(r), hasMajority: r.Bool(), encoded: encoded}
-	l.partial, l.basis, l.omitted, l.versions = r.Int(math.MaxUint8), r.Int(summary.MaxNodes), r.Int(math.MaxInt32), readVersions(r)
+	l.partial, l.basis, l.omitted = r.Int(math.MaxUint8), r.Int(summary.MaxNodes), r.Int(math.MaxInt32)
+	l.reporting, l.versions = min(max(readNumber(r), 0), 1), readVersions(r)
 	l.entries = readRows(r, func(t *table, e *entry) {
 		e.Subject = t.read(r, &e.balance, &e.amount, &e.demand, &e.admitted, &e.usual, &e.balance, &e.remembered, &e.pass, &e.unseen, &e.estimate)
 		if e.listed, e.throttled = r.Byte(), r.Byte(); e.amount == 0 {

@@ -17,8 +17,8 @@ import (
 const (
 	// A leaf reports after leafWait, when the total has gone on. A parent gathers its children's reports for gatherWait.
 	leafWait, gatherWait = 0.01, 0.025
-	// A root decides once all have reported, or after rootWait. If most have not, it waits until lastWait.
-	rootWait, lastWait = 0.15, 0.45
+	// A root decides once all have reported, or after rootWait. If many have not, it waits until lastWait.
+	rootWait, lastWait = 0.15, 0.3
 	// A root that decides later than lateRoot has been paused.
 	lateRoot = 0.5
 )
@@ -324,11 +324,12 @@ func (s *Service) stepRoot() time.Duration {
 	if s.list.epoch >= side.Epoch || isJustCut || s.version == 0 && len(s.down.children) == 0 {
 		return clock.Never
 	}
-	heard, wait := u.versions.nodes(), max(s.part(rootWait), min(leastRootWait, s.part(lastWait)))
+	reports, wait := u.versions.nodes(), max(s.part(rootWait), min(leastRootWait, s.part(lastWait)))
+	heard := s.list.heardOf(reports, side)
 	switch {
-	case s.down.isBehind || !side.Partial && heard < s.list.versions.nodes()/2:
-		wait = s.part(lastWait)
-	case !side.Partial && heard >= side.Counted:
+	case s.down.isBehind || heard < nearlyAll:
+		wait = max(wait, s.part(lastWait))
+	case !side.Partial && reports >= side.Counted:
 		wait = 0
 	}
 	if s.Now.Mono < s.sideAt+wait {
@@ -337,12 +338,12 @@ func (s *Service) stepRoot() time.Duration {
 	s.holdPile()
 	ledger := &s.gate.Ledger
 	ledger.expire(s.closedAt())
-	next := nextList(s.list, u.pile, side, s.Epochs.Length, ledger.used)
+	next := nextList(s.list, u.pile, reports, side, s.Epochs.Length, ledger.used)
 	// Use that is added to an old sum is lost when a newer one comes. So a root that may lack the majority's last ledger
 	// books nothing in this round, in which its children compare theirs with it.
 	// Nor does one that may have been cut off or paused since the answer.
 	isCurrent := s.list.hasMajority && s.down.isInStep && !s.down.isBehind
-	mayBook := side.Majority && isCurrent && 2*heard > s.list.versions.nodes() && s.Now.Mono < s.sideAt+s.part(lateRoot)
+	mayBook := side.Majority && isCurrent && heard > 0.5 && s.Now.Mono < s.sideAt+s.part(lateRoot)
 	changes, omitted := ledger.publish(mayBook, func(subject Subject) bool { return next.find(subject) != nil })
 	next.changes, next.omitted, next.versions = changes, next.omitted+omitted, u.versions
 	next.encoded = next.encode()
