@@ -70,7 +70,7 @@ func newTraffic(t Trial) *traffic {
 		}
 	}
 	if t.Fault == Zipf {
-		add(workload{name: "the heaviest key", goals: []goal{later(0, 1.1)}}, zipfRate)
+		add(workload{name: "the heaviest key, in debt", goals: []goal{later(0, 1.1)}}, zipfRate)
 		add(workload{name: "keys under 0.9x", goals: []goal{deniedAtMost(0.01, 0)}}, zipfRate)
 	}
 	return tr
