@@ -138,6 +138,7 @@ These decisions shape the rest.
 | [cheap-events](cheap-events.md) | Where did an agent's CPU go? It replaces agent-runtime's first choice of settings. |
 | [dense-writes](dense-writes.md) | Which writes does a busy host lose, and what does an agent cost? |
 | [sockets-and-specifications](sockets-and-specifications.md) | What did the code wrongly assume of its formats and sockets? |
+| [fleet-wide-limits](fleet-wide-limits.md) | How is a key held to a rate or a quota with no central service? |
 | [packaging](packaging.md), [kubernetes](kubernetes.md) | How is it shipped? |
 
 ## Testing

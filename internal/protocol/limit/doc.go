@@ -43,8 +43,10 @@ const (
 
 // Ceilings.
 const (
-	// MaxName and MaxKey are the longest name of a limit and the longest key, in bytes.
-	MaxName, MaxKey = 64, 128
+	// MaxName is the longest name of a limit, in bytes.
+	MaxName = 64
+	// MaxKey is the longest key, in bytes.
+	MaxKey = 128
 	// MaxAmount is the highest quota and cost. Sums of a few such are exact in a float64.
 	MaxAmount = 1e15
 	// MaxRate is the highest rate for a second, since token buckets count in nanoseconds.

@@ -103,7 +103,7 @@ func (s *Service) takeList(from link.Peer, r *wire.Reader) error {
 func (s *Service) ask(peer link.Peer) {
 	if d := &s.down; s.Now.Mono >= d.askAt {
 		d.askAt = s.Now.Mono + min(askGap, s.part(rootWait))
-		s.deliver(peer, appendChecksums(s.list.rank.append([]byte{formAsk}), s.gate.Ledger.checksums()), s.part(1))
+		s.deliver(peer, appendChecksums(appendRank([]byte{formAsk}, s.list.rank), s.gate.Ledger.checksums()), s.part(1))
 	}
 }
 
@@ -117,7 +117,7 @@ func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
 		encoded = s.list.encoded
 	}
 	which, postings := s.gate.Ledger.differing(&checksums, maxState)
-	body := s.list.rank.append(wire.AppendBool([]byte{formState}, s.down.isInStep && len(postings) < maxState))
+	body := appendRank(wire.AppendBool([]byte{formState}, s.down.isInStep && len(postings) < maxState), s.list.rank)
 	body = wire.AppendBytes(wire.AppendBytes(body, encoded), which)
 	s.deliver(from, appendPostings(body, postings), s.part(1))
 	return nil

@@ -56,7 +56,7 @@ type Gate struct {
 	list    *list
 	// open has the keys of the open epoch. closed has those of the one before, and no longer changes.
 	open, closed map[Subject]*tally
-	random       *rand.PCG
+	random       *rand.Rand
 	// caughtUp is set once the ledger has been compared with a peer's, or none has answered in time.
 	caughtUp bool
 	// uncounted is how many requests have found no room in open.
@@ -80,7 +80,7 @@ type tally struct {
 
 // NewGate returns a gate with no rules.
 func NewGate(epoch time.Duration, seed uint64) *Gate {
-	g := &Gate{epoch: epoch, list: &list{}, random: rand.NewPCG(seed, 0x11a17)}
+	g := &Gate{epoch: epoch, list: &list{}, random: rand.New(rand.NewPCG(seed, 1))}
 	g.Ledger.Unsaved, g.Ledger.Urgent = make(chan struct{}, 1), make(chan struct{}, 1)
 	return g
 }
@@ -180,7 +180,7 @@ func (g *Gate) awaitRate(now time.Duration, s Subject, rate, cost float64) time.
 	t := g.tallyOf(s, rate)
 	// A cost above the bucket's depth passes when that is full, and leaves a debt.
 	wait := t.fullAt - now - timeFor(max(burstOf(rate, g.epoch)-max(cost, 1), 0)) - time.Microsecond
-	if e := g.list.find(s); e != nil && e.throttled > 0 && unit(g.random.Uint64()) >= e.pass {
+	if e := g.list.find(s); e != nil && e.throttled > 0 && g.random.Float64() >= e.pass {
 		wait = max(wait, timeFor(cost), 1)
 	}
 	if wait > 0 {
@@ -190,9 +190,6 @@ func (g *Gate) awaitRate(now time.Duration, s Subject, rate, cost float64) time.
 	t.fullAt, t.admitted = max(t.fullAt, now)+timeFor(cost), t.admitted+cost
 	return 0
 }
-
-// unit maps random bits to a number from 0 up to 1.
-func unit(bits uint64) float64 { return float64(bits>>11) / (1 << 53) }
 
 func (g *Gate) tallyOf(s Subject, amount float64) *tally {
 	t := g.open[s]

@@ -142,7 +142,7 @@ func readRecord(record []byte) ([]posting, error) {
 	return nil, r.Err()
 }
 
-func (k rank) append(b []byte) []byte {
+func appendRank(b []byte, k rank) []byte {
 	return wire.AppendInt(binary.AppendVarint(b, k.epoch), k.nodes)
 }
 func readRank(r *wire.Reader) rank { return rank{r.Varint(), r.Int(summary.MaxNodes)} }
@@ -184,7 +184,7 @@ type report struct {
 
 func (m *report) encode() []byte {
 	b := binary.AppendVarint(binary.AppendVarint(binary.AppendUvarint([]byte{formReport}, m.serial), m.epoch), m.takeBy)
-	b = wire.AppendInt(m.versions.append(m.has.append(b)), len(m.rows))
+	b = wire.AppendInt(m.versions.append(appendRank(b, m.has)), len(m.rows))
 	var t table
 	for _, c := range m.rows {
 		b = t.append(b, c.Subject, c.amount, c.admitted, c.denied, c.owed, c.carried, c.usual)
@@ -204,7 +204,7 @@ func readReport(r *wire.Reader) *report {
 }
 
 func (l *list) encode() []byte {
-	b := wire.AppendInt(wire.AppendInt(wire.AppendInt(wire.AppendBool(l.rank.append(nil), l.hasMajority), l.partial), l.basis), l.omitted)
+	b := wire.AppendInt(wire.AppendInt(wire.AppendInt(wire.AppendBool(appendRank(nil, l.rank), l.hasMajority), l.partial), l.basis), l.omitted)
 	b = wire.AppendInt(l.versions.append(appendNumber(b, l.reporting)), len(l.entries))
 	var t table
 	for _, e := range l.entries {

@@ -131,6 +131,9 @@ func (s *Service) collect() {
 	u.own, u.isCollected = nil, true
 }
 
+// unit maps random bits to a number from 0 up to 1.
+func unit(bits uint64) float64 { return float64(bits>>11) / (1 << 53) }
+
 // listedFrom returns about the count in an epoch at which a subject is listed.
 func (s *Service) listedFrom(subject Subject, amount float64) float64 {
 	if subject.isQuota() {

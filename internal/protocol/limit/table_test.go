@@ -1,4 +1,4 @@
-package limits_test
+package limit_test
 
 import (
 	"fmt"

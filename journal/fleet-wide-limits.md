@@ -1,0 +1,74 @@
+# Fleet-wide rate limits and quotas
+
+## The problem
+
+A limit for each customer could be built on the fleet's figures only with a sidecar that read a labelled counter. Tried on 12 agents, one of 125 lines held steady traffic, but let 97% of a flood through that pulsed every 10 s.
+In a cut it gave a compliant customer 17 of its 45 requests a second, and a quota of 5,400 ended at 7,422. Its readers sent up to 913 KB an epoch.
+
+## The controller
+
+Six controllers were compared in a model with exact sums, request by request. These are the worst settled minutes, as multiples of the limit.
+
+| Controller | Where it failed |
+| --- | --- |
+| Drop by allowance / demand, with no memory | Pulses got 2.2. |
+| Local buckets, shared out by recent demand | 1.6 when traffic moved, and it denied 46% of a compliant key of 1/s. |
+| The same cap on every node | 2.6 when traffic moved. |
+| **Drop, with debt and remembered demand** | A sudden fivefold rise gets 1.9, against 1.3 for the two above. Thirtyfold bursts over a trickle reach 5 in single minutes. |
+
+The last one is in `limit/control.go`. The model had no gossip, and three things changed once it did.
+
+- **A root does not always hear whom its answer counts.** At a heal the answer is whole, but one side's counts have gone to that side's root. Demand looked low, and 5,000 nodes had a minute of 1.36. Twelve and 300 nodes never passed 1.1.
+  The root now scales demand by the share of the usual reports that it has, and takes the rest to have admitted their share.
+- **A missed answer is carried, and not dropped.** Admissions wait for the next list, which refills for both epochs.
+- **A side that has only just lost most of the fleet decides nothing.** Otherwise a node that is alone for one close would replace the fleet's list with its own. This was reasoned, and its gain was not measured.
+
+## How counts travel
+
+| Option | Verdict |
+| --- | --- |
+| Labelled counters, in stripes | Not built. Every node would fetch the stripe, keys would fold at 50,000, and each decision would be history. |
+| The headline's lots | Not built. A note has 2 KB, and a merge keeps one note and adds nothing. |
+| The last epoch's tree, at the close | Not built. It competes with the live answer, and a parent that has died since loses its subtree. |
+| **The peer that brought this epoch's total** | It has just worked, and the live answer is already out. A cycle can delay counts, and cannot multiply them, since they are moved and not copied. |
+
+The list comes 0.5 to 2 s after the close, where the model assumed 3 s. So a cold flood's first minute is 1.2 to 1.45, and the model's was 1.77.
+
+Reports carry keys as text, sorted and with shared prefixes left out. Hashes would be smaller, but every node must be able to name who is throttled.
+They also carry the limit, so only the agents beside proxies need the configuration.
+
+## Quotas
+
+The first plan was to count quotas in the settled view, and read a month's window every minute. That is exact, but makes every decision history, caps the keys, and lets a slow read hold up enforcement. Two other ledgers were rejected on paper:
+
+- **Each node keeps its own total, and the root samples them.** No count can be doubled, but the cost follows the keys, and a replaced node's use is forgotten.
+- **Sampling, as for rates.** A grain of a ten-thousandth leaves an error of 1%, which is 14 minutes of a day's quota.
+
+So use is moved towards the root when it reaches a share of what is *left*. Light keys stay where they are, and the count becomes exact as the quota runs out. Every node keeps the booked sums, merged by the higher figure.
+
+That merge loses whatever a root adds to an old sum. It took two tries to stop that at a heal, where the smaller side's root often stays root:
+
+| A root books only if | Worst of the cut's seeds, in seconds of traffic over |
+| --- | --- |
+| It has a majority, and no child has shown a better list | 53 |
+| Its last list was also the majority's | 56. It had fetched that list, but not yet the ledger. |
+| Each hop has also vouched for the ledger that came with the list | 12 |
+
+A wrong guess was that the estimate of the other side's use was at fault. It was within 2% all along.
+
+Use is handed from child to parent by an acknowledged message. No such hand-over is exactly once if the link fails between the message and its acknowledgement. In 100 random schedules of about ten faults on nine nodes, with 200 requests an epoch:
+
+| Faults | Error at the end |
+| --- | --- |
+| 50 schedules of cuts, pauses and stops that begin between rounds | None |
+| 50 with crashes too, at any moment and at 10% loss | 26 too few to 272 too many; 6 were over by more than 12 |
+
+## Envoy's package
+
+`github.com/envoyproxy/go-control-plane/envoy` v1.40.0 took the program from 44.2 to 51.5 MB, and an idle agent from 25.2–27.0 MB to 29.8–30.8 MB, in three alternating runs. It also raised OpenTelemetry's version.
+The agent is held to 30 MB, so the few fields are read with `protowire`. The tests' bytes are that package's, and its gRPC client was run against the agent once. Envoy itself was not to be had.
+
+## A decision's speed
+
+Through net/http one core made 39,000 to 43,000 decisions a second, against a target of 50,000. The gate was under 2% of a profile, the kernel 45%, and most of the rest net/http's work on each request.
+So `httpapi/decisions.go` takes over a connection that has asked for sixteen decisions in a row, and hands it back at anything else.
