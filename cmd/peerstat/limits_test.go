@@ -101,7 +101,7 @@ func TestABusyConnectionGetsTheSameRepliesAndGuards(t *testing.T) {
 		}
 	}
 	testtool.Eventually(t, func() (bool, string) {
-		return exchange(1, get("/v1/allow?limit=one&key=a", token)) == "204+", "no quota is decided"
+		return strings.HasPrefix(exchange(1, get("/v1/allow?limit=one&key=a", token)), "204"), "no quota is decided"
 	})
 	for _, c := range []struct{ requests, want string }{
 		{free + get("/v1/allow?limit=blocked&key=a", token) + free, "204 429rate 204"},

@@ -156,7 +156,7 @@ func (a *Agent) closeLimits() {
 	a.mu.Unlock()
 	if closing != nil {
 		close(closing)
-		a.awaitInTime(ended, lastSaveLimit)
+		a.awaitInTime(ended, syncWait)
 	}
 }
 
