@@ -145,4 +145,4 @@ It later stood at 1,470. A tally of the requests showed that half is a process's
 | A new keeper takes the peer that sent it the shelf for checked, and so sends no row back | 1,427 |
 | Recent rows go unasked to a keeper that has none of their quarter of an hour | 1,407 |
 
-We had aimed for a tenth, and got 4%. Both changes save only where keepers change. In a steady fleet, the one large saving in sight is to send a row as its difference from the last version. That needs the old body at both ends, and was not built.
+We had aimed for a tenth, and got 4%. Both changes save only where keepers change. Behind a shared queue, twelve fleets now took 1,140 to 1,260 bytes, so that known issue is gone. In a steady fleet, the one large saving in sight is to send a row as its difference from the last version. That needs the old body at both ends, and was not built.

@@ -448,7 +448,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | T15 | [Reads fail along chains, or behind a NAT that changes ports](a-giver-that-was-asked-too-late.md) | In part | `bench.TestAScheduleThatOnceLostAKeepersReply`; `faults.TestLabelledMetricsAreReadByRegionAlongAChain`, expected to fail |
 | T16 | [A side behind a restarted carrier](a-side-behind-a-restarted-carrier.md) | Mended | `faults.TestRestartedCarriersBringNoLatecomersIn` |
 | T17 | [After a pause, a stream's last event may not be final](a-missed-epoch-that-is-told-once.md) | Open. No new attempt. | `httpapi.TestAMissedEpochIsToldOnceItCanBeFetched`, expected to fail |
-| F1 | [A test of a deploy on busy hosts fails in some draws](slow-stops-on-busy-hosts.md) | Open: [one draw of six](../stalled-tests.md#still-by-chance) | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts` |
+| F1 | [A test of a deploy on busy hosts fails in some draws](slow-stops-on-busy-hosts.md) | Mended: 34 draws of 34 pass | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts` |
 | F2 | [A test of memory failed in one run of eight](memory-of-large-rows.md) | In part | `peerstat.TestWindowsOverNewSeriesExhaustNothing` |
 | F3 | [A test of a lone survivor fails in one draw of 60](untraced-under-overload.md) | Open | `faults.TestALoneSurvivorThatIsBackWithinHalfAnEpochTakesTheReadings` |
 | F4 | [A peer that had exited was awaited for 3 s](slow-stops-on-busy-hosts.md) | Mended | `faults.TestAFleetThatStopsWithinAMomentWaitsForNobody` |

@@ -56,3 +56,5 @@ Two waits that real agents had shown once each were then repeated in the simulat
 | A node restarted twice on a full disk, first inside a cut. The cut's minutes waited for it. | Only a process's next successor covered its lost epochs, and that one crashed before it had a majority's names. 9 of 24 simulated fleets showed it. | The folder's last process covers them for all before it. None of the 24 fails. |
 
 The first did not show until the stop came just after a close, with the dated row made and not yet sent.
+
+**Still open:** `TestAMinuteWhoseRowsWereLostWithAllTheirKeepersTurnsFinal`. The minute that stays owed there is the one before the crash, and its count of nodes is whole. So it is probably one slice's sums that were lost as they rose. A write-off covers ids, and cannot excuse a slice.

@@ -76,5 +76,11 @@ A round trip takes half a second on such hosts, and the slowest stops made five 
 
 The fixes for stops were measured in three steps, not singly. The third and the fourth left the 99th percentile about where it was, at 5.0 s.
 
+| Draws | Passed | Reads: median, 90th percentile | Stops: 99th percentile, longest |
+| --- | --- | --- | --- |
+| Before | 14 of 16 | 12.7 s, 21.8 s | 4.8 s, 6.9 s |
+| After | 16 of 16 | 8.3 s, 11.3 s | 4.2 s, 5.6 s |
+| After, with other changes to the protocol | 18 of 18 | 9.1 s, 14.6 s | 4.4 s, 5.7 s |
+
 **What is left.** A read still takes about 20 s if no holder has one of its live epochs. It searches for 8 s, and then fetches the live rows of eight epochs to get one.
 A stop of over 6 s has become too rare for its test to show every time, so that test now has 75 nodes on a core in place of 50.

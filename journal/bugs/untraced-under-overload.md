@@ -17,7 +17,7 @@ None of these has a test yet.
 
 **Leads of independent tests:**
 
-- With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6. A hundred simulated scale-ins with writes of all ages, twenty of them on strained hosts, did not repeat that.
+- With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6. A hundred simulated scale-ins with writes of all ages, twenty of them on strained hosts, did not repeat that. Nor did 69 stops of real agents.
 - After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
 - With its clock 50 s behind, an OTLP sender's backlog landed a minute early after a crash, flagged.
 - A new region's first node was killed within 0.1 s of its first `saved` write. The minute was final at 0, and later had 1,000. The fleet had not heard of the node.
@@ -46,4 +46,4 @@ None of these has a test yet.
 **Some tests pass only in most runs or draws.**
 
 - These failed at a load of over 60 on 32 cores: the audits, whose stops then take over 3 s; and `TestInstrumentedServices`, [if its agent stalls across a close](otlp-figures-that-were-too-high.md#970-of-1000).
-- `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` fails in [a few draws](slow-stops-on-busy-hosts.md#reads-were-the-larger-part). `TestTheRealDayIsCheap` is within 7% of its ceiling for settlement. The slow crowd's expected failure demands a count of 1,200, which some draws miss. Any change to the protocol draws all three afresh.
+- `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` passed [34 draws of 34](slow-stops-on-busy-hosts.md#reads-were-the-larger-part), but its slowest read took 21 s of the 25 allowed. `TestTheRealDayIsCheap` is within 7% of its ceiling for settlement. The slow crowd's expected failure demands a count of 1,200, which some draws miss. Any change to the protocol draws all three afresh.

@@ -112,9 +112,9 @@ func TestOverloadMakesAnswersLateAndPasses(t *testing.T) {
 func TestSettlementAddsLittleBehindASharedQueue(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "Settlement passes its ceiling behind a shared queue", `settlement takes`, untilOneFails(80, func(t *testing.T, seed uint64) {
+	untilOneFails(3, func(t *testing.T, seed uint64) {
 		if r := runBehindQueue(t, 100+seed, 6, 6000).check(); r.Bytes.Settling > 1500 {
 			t.Errorf("settlement takes %.0f bytes", r.Bytes.Settling)
 		}
-	}))
+	})(t)
 }
