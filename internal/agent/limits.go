@@ -3,7 +3,7 @@ package agent
 // This file gives the node its limits, and saves what keys have used of their quotas.
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -84,61 +84,91 @@ func (a *Agent) openGate() *limit.Gate {
 func (a *Agent) saveLedger(ledger *limit.Ledger) {
 	l := &a.limits
 	defer close(l.ended)
-	var log ledgerLog
-	hasChanged := false
-	for isLast := false; !isLast; time.Sleep(urgentGap) {
-		if log.err == nil {
-			select {
-			case <-ledger.Unsaved:
-				hasChanged = true
-			case <-l.closing:
-			}
-		}
-		if !hasChanged && len(ledger.Unsaved) == 0 {
+	select {
+	case <-ledger.Unsaved:
+	case <-l.closing:
+		if len(ledger.Unsaved) == 0 {
 			return // A node that has only rates leaves no file.
 		}
-		select {
-		case <-time.After(ledgerGap):
-		case <-ledger.Urgent:
-		case <-l.closing:
-			isLast = true
-		}
-		log.save(ledger, a.keeper.dir, a.ledgerOwner())
-		a.set(log.err != nil, "quotas_unsaved", "what keys have used of their quotas cannot be saved: %v. "+
-			"After a restart this node has only what its peers know. Free some space or make --data-dir writable", log.err)
 	}
-	log.dir.Close()
+	path, _ := ledgerFolders.Choose(a.keeper.dir, a.ledgerOwner())
+	log := &ledgerLog{dir: store.NewDir(path)}
+	if l.restored == nil { // An earlier process's file may end in half a frame, so it is rewritten first.
+		log.room = ledgerGrowth
+	}
+	defer log.dir.Close()
+	// Another goroutine syncs, so that a spent quota outlasts a crash of the process however slow the disk is.
+	unsynced, synced := make(chan struct{}, 1), make(chan struct{})
+	go func() {
+		defer close(synced)
+		var stamped []string
+		for range unsynced {
+			err := log.dir.Sync(ledgerFile)
+			if owner := a.ledgerOwner(); err == nil && !slices.Equal(stamped, owner.Keys) {
+				if err = store.Stamp(path, owner); err == nil {
+					stamped = owner.Keys
+				}
+			}
+			log.syncFailure.Store(&err)
+		}
+	}()
+	for isLast := false; !isLast; isLast = l.awaitChange(ledger, log.err != nil) {
+		a.reportLedger(log.save(ledger))
+		outdate(unsynced)
+	}
+	a.reportLedger(log.save(ledger))
+	outdate(unsynced)
+	close(unsynced)
+	<-synced
+}
+
+func (a *Agent) reportLedger(err error) {
+	a.set(err != nil, "quotas_unsaved", "what keys have used of their quotas cannot be saved: %v. "+
+		"After a restart this node has only what its peers know. Free some space or make --data-dir writable", err)
+}
+
+// awaitChange returns when the next save is due, and reports whether that is the last.
+func (l *limits) awaitChange(ledger *limit.Ledger, hasFailed bool) bool {
+	time.Sleep(urgentGap)
+	urgent := ledger.Urgent
+	if hasFailed {
+		urgent = nil
+	} else {
+		select {
+		case <-ledger.Unsaved:
+		case <-l.closing:
+		}
+	}
+	select {
+	case <-time.After(ledgerGap):
+	case <-urgent:
+	case <-l.closing:
+	}
+	return isClosed(l.closing)
 }
 
 // ledgerLog is the file that a ledger is saved in.
 type ledgerLog struct {
-	path string
-	dir  *store.Dir
-	// keys are those that the folder's stamp names.
-	keys []string
+	dir *store.Dir
 	// room is how much may be appended before the file is rewritten.
-	room int
-	err  error
+	room        int
+	err         error
+	syncFailure atomic.Pointer[error]
 }
 
-func (l *ledgerLog) save(ledger *limit.Ledger, dataDir string, owner store.Owner) {
-	// An append that has failed may have left half a frame.
-	rewrites := ledger.HasExpired.Swap(false) || l.room <= 0 || l.err != nil
-	changes := ledger.Changes(rewrites)
-	if l.dir == nil {
-		l.path, _ = ledgerFolders.Choose(dataDir, owner)
-		l.dir = store.NewDir(l.path)
+// save writes the ledger's changes. It returns the error of that, or of the last sync.
+func (l *ledgerLog) save(ledger *limit.Ledger) error {
+	syncErr := *cmp.Or(l.syncFailure.Load(), new(error))
+	// After a failure the file may lack any of what was appended.
+	if ledger.HasExpired.Swap(false) || l.room <= 0 || l.err != nil || syncErr != nil {
+		all := ledger.Changes(true)
+		l.dir.Close() // Appends would go on into the file that is replaced.
+		l.room, l.err = len(all)+ledgerGrowth, l.dir.Replace(ledgerFile, all)
+	} else {
+		changes := ledger.Changes(false)
+		l.room, l.err = l.room-len(changes), l.dir.Append(ledgerFile, changes)
 	}
-	if rewrites {
-		l.room, l.err = len(changes)+ledgerGrowth, l.dir.Replace(ledgerFile, changes)
-	} else if changes != nil {
-		l.room, l.err = l.room-len(changes), errors.Join(l.dir.Append(ledgerFile, changes), l.dir.Sync(ledgerFile))
-	}
-	if l.err == nil && !slices.Equal(l.keys, owner.Keys) {
-		if l.err = store.Stamp(l.path, owner); l.err == nil {
-			l.keys = owner.Keys
-		}
-	}
+	return cmp.Or(l.err, syncErr)
 }
 
 // restampLedger has the ledger's folder name the keys that are now in use.
