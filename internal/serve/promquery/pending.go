@@ -5,8 +5,10 @@ package promquery
 
 import (
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 )
 
 // notePending is told how far a selector looks.
@@ -18,6 +20,18 @@ func (q *querier) notePending(end int64, pinned bool) {
 		q.pending = append(q.pending, [2]int64{from + shift, until + shift})
 	case end < until:
 		q.notes.add(awaited, span{q.newest + 1, q.ended(end)})
+	}
+}
+
+// endWithNewest moves back the range of an instant query's function while its last epochs have no figures. It would lack
+// their samples, so that an irate of two epochs had no result, and a sum_over_time was short.
+func (q *querier) endWithNewest(n *parser.VectorSelector, at place) {
+	if at.growthOver > 0 || at.pinned || at.inSubquery || q.forRule || q.statement.Interval > 0 {
+		return
+	}
+	if last := q.ended(q.statement.End.Add(-at.offset).UnixMilli()); q.newest < last && last <= q.newest+freshEpochs {
+		n.OriginalOffset += time.Duration(last-q.newest) * q.Length
+		q.notes.add(awaited, span{q.newest + 1, last})
 	}
 }
 

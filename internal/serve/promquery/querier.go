@@ -101,6 +101,9 @@ func (q *querier) prepare(ctx context.Context, text string, statement *parser.Ev
 	parser.Inspect(statement.Expr, func(node parser.Node, path []parser.Node) error {
 		if n, ok := node.(*parser.VectorSelector); ok {
 			at := placeIn(n, path)
+			if call, matrix := callerOf(path); call != nil && matrix != nil {
+				q.endWithNewest(n, at)
+			}
 			at.origin = fmt.Sprint(n.PosRange.Start, " ", text)
 			q.places[n.LabelMatchers[0]] = at
 		}

@@ -3,6 +3,7 @@ package promquery
 import (
 	"cmp"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -69,5 +70,24 @@ func TestASafeQueryGivesTheWholeResultOr503(t *testing.T) {
 				t.Errorf("the reply is %d: %s%s", safe.Code, safe.Error, safe.Data)
 			}
 		})
+	}
+}
+
+func TestARangeHasAllItsSamplesWhileTheNewestEpochIsAwaited(t *testing.T) {
+	s := newScript(t, steady)
+	s.prefix = safePrefix
+	value := func(query string, at time.Time) string {
+		reply := s.get("query", "query", query, "time", stamp(at))
+		_, value, _ := strings.Cut(string(reply.Data), strconv.FormatInt(at.Unix(), 10))
+		return value
+	}
+	for _, query := range []string{
+		`sum(irate(peerstat_fleet_total{metric="requests"}[20s]))`,
+		`sum(sum_over_time(peerstat_fleet_per_second{metric="requests"}[30s]))`,
+		`sum(max_over_time(peerstat_fleet_per_second{metric="requests"}[10s]))`,
+	} {
+		if before, awaited := value(query, now), value(query, now.Add(7*time.Second)); before == "" || awaited != before {
+			t.Errorf("%s ends in %q, and after the next close in %q", query, before, awaited)
+		}
 	}
 }
