@@ -3,10 +3,13 @@ package summary
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
+
+	"github.com/cespare/xxhash/v2"
 
 	"peerstat/internal/base/wire"
 )
@@ -14,7 +17,7 @@ import (
 // A summary's dictionary numbers its labels, each a pair of a name and a value, so that each is spelt once.
 // A series is then written as its differences from the one before.
 
-// maxPooledPairs keeps large dictionaries out of the pools. A map takes as long to clear as it has ever been large.
+// maxPooledPairs keeps large dictionaries out of the pools. A table takes as long to clear as it has ever been large.
 const maxPooledPairs = 1 << 10
 
 // sampled is after how many items the room for the rest is estimated. Appending alone leaves four times a long list in garbage.
@@ -26,26 +29,22 @@ func growAlike[T any](list []T, start, n int) []T {
 	return slices.Grow(list, int(min(int64(len(list)-start)*int64(n-sampled)/(sampled*7/8), most)))
 }
 
-// pairWriter is a dictionary that is being written.
+// pairWriter is a dictionary that is being written. It takes about 35 bytes for a series that has a value of its own.
 type pairWriter struct {
-	// Pairs are numbered as they are first met, and places has their ids in the encoding, by those numbers.
-	numbers map[string]int32
-	pairs   []numberedPair // sorted
-	places  []int32
-	// script is what is to be written, in order: for a series how many labels it shares with the one before,
+	// pairs are numbered as they are first met. table finds them by hash: it has their numbers plus one, and is at most half full.
+	pairs []string
+	table []int32
+	// sorted has the numbers in the order of the encoding, and places the inverse. They take over the table's memory.
+	sorted, places []int32
+	// script is what is to be written, as varints: for a series how many labels it shares with the one before,
 	// how many follow, and their numbers; for a credit its number. next is how much has been.
-	script []int32
+	script []byte
 	next   int
 	// ids are those of the last series.
 	ids []int32
 }
 
-type numberedPair struct {
-	text   string
-	number int32
-}
-
-var pairWriters = sync.Pool{New: func() any { return &pairWriter{numbers: map[string]int32{}} }}
+var pairWriters = sync.Pool{New: func() any { return new(pairWriter) }}
 
 // newPairWriter returns the dictionary of some summaries, or nil if no metric is labelled. It must be released.
 func newPairWriter(summaries ...*Summary) *pairWriter {
@@ -60,10 +59,14 @@ func newPairWriter(summaries ...*Summary) *pairWriter {
 			}
 		}
 	}
-	slices.SortFunc(d.pairs, func(a, b numberedPair) int { return strings.Compare(a.text, b.text) })
-	d.places = slices.Grow(d.places[:0], len(d.pairs))[:len(d.pairs)]
-	for id, pair := range d.pairs {
-		d.places[pair.number] = int32(id)
+	n := len(d.pairs)
+	d.sorted, d.places = d.table[:n], d.table[n:2*n]
+	for number := range d.sorted {
+		d.sorted[number] = int32(number)
+	}
+	slices.SortFunc(d.sorted, func(a, b int32) int { return strings.Compare(d.pairs[a], d.pairs[b]) })
+	for id, number := range d.sorted {
+		d.places[number] = int32(id)
 	}
 	return d
 }
@@ -74,7 +77,7 @@ func (d *pairWriter) release() {
 	if d == nil || len(d.pairs) > maxPooledPairs {
 		return
 	}
-	clear(d.numbers)
+	clear(d.table)
 	clear(d.pairs)
 	d.pairs, d.script, d.next = d.pairs[:0], d.script[:0], 0
 	pairWriters.Put(d)
@@ -87,12 +90,10 @@ func (d *pairWriter) noteMetric(m *Metric) {
 			d.script, d.pairs = growAlike(d.script, script, len(m.Series)), growAlike(d.pairs, pairs, len(m.Series))
 		}
 		shared, rest := m.Series[i].Labels.after(previous)
-		d.script = append(d.script, int32(shared), 0)
-		start := len(d.script)
+		d.script, previous = wire.AppendInt(wire.AppendInt(d.script, shared), rest.count()), m.Series[i].Labels
 		for pair := range rest.pairs() {
 			d.notePair(pair)
 		}
-		d.script[start-1], previous = int32(len(d.script)-start), m.Series[i].Labels
 	}
 	for _, f := range m.folds {
 		for _, c := range f.credits {
@@ -102,12 +103,29 @@ func (d *pairWriter) noteMetric(m *Metric) {
 }
 
 func (d *pairWriter) notePair(pair string) {
-	number, known := d.numbers[pair]
-	if !known {
-		number = int32(len(d.pairs))
-		d.numbers[pair], d.pairs = number, append(d.pairs, numberedPair{pair, number})
+	if 2*len(d.pairs) >= len(d.table) {
+		d.table = make([]int32, max(2*len(d.table), 2*cap(d.pairs), 64))
+		for number, each := range d.pairs {
+			*d.slot(each) = int32(number + 1)
+		}
 	}
-	d.script = append(d.script, number)
+	slot := d.slot(pair)
+	if *slot == 0 {
+		d.pairs = append(d.pairs, pair)
+		*slot = int32(len(d.pairs))
+	}
+	d.script = wire.AppendInt(d.script, int(*slot-1))
+}
+
+// slot returns the table's place for a pair, which holds 0 if that is new.
+func (d *pairWriter) slot(pair string) *int32 {
+	at, _ := bits.Mul64(xxhash.Sum64String(pair), uint64(len(d.table)))
+	for d.table[at] != 0 && d.pairs[d.table[at]-1] != pair {
+		if at++; at == uint64(len(d.table)) {
+			at = 0
+		}
+	}
+	return &d.table[at]
 }
 
 // after returns how many labels l starts with that previous starts with too, and the rest.
@@ -124,15 +142,20 @@ func (l Labels) after(previous Labels) (shared int, rest Labels) {
 
 // appendPairs writes each name, and then its values.
 func (d *pairWriter) appendPairs(b []byte) []byte {
-	for rest := d.pairs; len(rest) > 0; {
-		name, _, _ := cutLabel(rest[0].text)
+	for rest := d.sorted; len(rest) > 0; {
+		first := d.pairs[rest[0]]
+		name, _, _ := cutLabel(first)
 		n, previous := 1, ""
-		for n < len(rest) && strings.HasPrefix(rest[n].text, rest[0].text[:1+len(name)]) {
+		for n < len(rest) && strings.HasPrefix(d.pairs[rest[n]], first[:1+len(name)]) {
 			n++
 		}
 		b = wire.AppendBytes(wire.AppendInt(b, n), name)
-		for _, pair := range rest[:n] {
-			_, value, _ := cutLabel(pair.text)
+		start := len(b)
+		for i, number := range rest[:n] {
+			if i == sampled {
+				b = growAlike(b, start, n)
+			}
+			_, value, _ := cutLabel(d.pairs[number])
 			b, previous = appendAfter(b, previous, value), value
 		}
 		rest = rest[n:]
@@ -140,9 +163,10 @@ func (d *pairWriter) appendPairs(b []byte) []byte {
 	return append(b, 0)
 }
 
-func (d *pairWriter) take() int32 {
-	d.next++
-	return d.script[d.next-1]
+func (d *pairWriter) take() int {
+	n, length := binary.Uvarint(d.script[d.next:])
+	d.next += length
+	return int(n)
 }
 
 // nextID returns the id of the next pair in the script.
@@ -153,7 +177,7 @@ func (d *pairWriter) appendLabels(b []byte, first bool) []byte {
 	if first {
 		d.ids = d.ids[:0]
 	}
-	shared, fresh, previous := int(d.take()), int(d.take()), d.ids
+	shared, fresh, previous := d.take(), d.take(), d.ids
 	b = wire.AppendInt(b, fresh*(len(previous)+1)+shared)
 	d.ids = d.ids[:shared]
 	for i := shared; i < shared+fresh; i++ {

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +28,9 @@ var runPool = sync.Pool{New: func() any { return new(runs) }}
 
 // sumSeries makes one series of all that have equal labels in some sorted lists, for a metric that has so many nodes.
 func (p plan) sumSeries(disjoint bool, nodes int, lists ...[]Series) []Series {
+	if len(lists) == 2 {
+		return p.sumTwo(disjoint, nodes, lists[0], lists[1])
+	}
 	n := 0
 	for _, list := range lists {
 		n += len(list)
@@ -36,6 +40,43 @@ func (p plan) sumSeries(disjoint bool, nodes int, lists ...[]Series) []Series {
 		r.addList(len(list), func(i int) (*Labels, *Figures) { return &list[i].Labels, &list[i].Figures })
 	}
 	return r.sum(p, disjoint, nodes)
+}
+
+// sumTwo is sumSeries for a running sum and what it gains. It takes no memory but the result's.
+func (p plan) sumTwo(disjoint bool, nodes int, a, b []Series) []Series {
+	p.seriesBeside = 0
+	for range pairUp(a, b) {
+		p.seriesBeside++
+	}
+	series, parts := make([]Series, 0, p.seriesBeside), make([]*Figures, 0, 2)
+	for first, second := range pairUp(a, b) {
+		if parts = append(parts[:0], &first.Figures); second != nil {
+			parts = append(parts, &second.Figures)
+		}
+		series = append(series, Series{first.Labels, p.sum(parts, disjoint, seriesBudget, nodes)})
+		series[len(series)-1].pack()
+	}
+	return series
+}
+
+// pairUp yields the series of two sorted lists in order. Those with equal labels come together, and any other with nil.
+func pairUp(a, b []Series) iter.Seq2[*Series, *Series] {
+	return func(yield func(first, second *Series) bool) {
+		for more := true; more && len(a)+len(b) > 0; {
+			order := len(b) - len(a)
+			if len(a) > 0 && len(b) > 0 {
+				order = compareSeries(&a[0], &b[0])
+			}
+			switch {
+			case order < 0:
+				more, a = yield(&a[0], nil), a[1:]
+			case order > 0:
+				more, b = yield(&b[0], nil), b[1:]
+			default:
+				more, a, b = yield(&a[0], &b[0]), a[1:], b[1:]
+			}
+		}
+	}
 }
 
 // newRuns returns room for so many series. Their sum gives it back.
