@@ -65,6 +65,10 @@ type Late struct {
 // An agent that has lost its record of earlier requests then need not mark them incomplete.
 const FirstTryHeader = "Peerstat-First-Try"
 
+// SkipNewSeriesHeader is "true" if a request should be taken without its new series of a full metric that never folds.
+// Otherwise such a series has the whole request refused.
+const SkipNewSeriesHeader = "Peerstat-Skip-New-Series"
+
 // Feeder names a request, so that it can be sent again until it has a receipt.
 type Feeder struct {
 	// ID tells this writer from the node's others, in at most 128 bytes.
@@ -114,6 +118,8 @@ type Receipt struct {
 	Saved bool `json:"saved,omitzero"`
 	// Disk says why a counted write is not logged, or not saved. Do not send it again under another number.
 	Disk string `json:"disk,omitzero"`
+	// Skipped says which series were left out, if the request had SkipNewSeriesHeader. Their metrics are incomplete.
+	Skipped string `json:"skipped,omitzero"`
 	// Duplicate is true if an earlier request had this Feeder and sequence number. Nothing was added.
 	Duplicate bool `json:"duplicate,omitzero"`
 	// Feeder is the writer's highest before this request, unless this one's number is the next. It has no number if the agent knows none.

@@ -61,8 +61,9 @@ type Client struct {
 	token   string
 	timeout time.Duration
 	// writing is the query of a write.
-	writing url.Values
-	http    *http.Client
+	writing        url.Values
+	skipsNewSeries bool
+	http           *http.Client
 }
 
 // UnreachableError means that no agent replied. A write may or may not have been taken, unless Unsent is set.
@@ -131,6 +132,13 @@ func New(cfg Config) (*Client, error) {
 
 // Close lets go of idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// SkippingNewSeries returns a client of the same agent whose writes have api.SkipNewSeriesHeader. Check Skipped in their receipts.
+func (c *Client) SkippingNewSeries() *Client {
+	skipping := *c
+	skipping.skipsNewSeries = true
+	return &skipping
+}
 
 // Record writes readings to the open epoch. Their JSON may take up to api.MaxBody bytes.
 func (c *Client) Record(ctx context.Context, r api.Readings) (api.Receipt, error) {
@@ -314,6 +322,9 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	}
 	if r.firstTry {
 		req.Header.Set(api.FirstTryHeader, "true")
+	}
+	if c.skipsNewSeries {
+		req.Header.Set(api.SkipNewSeriesHeader, "true")
 	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)

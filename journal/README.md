@@ -103,6 +103,7 @@ These decisions shape the rest.
 | [who-is-slow](who-is-slow.md) | Which values and nodes should a summary keep, so that it can say who makes up the tail? |
 | [distinct-counts](distinct-counts.md) | Which HyperLogLog gives the same bytes on every node, and what does a new kind of metric take? |
 | [folding](folding.md), [too-many-metrics](too-many-metrics.md) | What happens past the budgets for series and names? |
+| [a-limit-for-each-metric](a-limit-for-each-metric.md) | How does a CDN's counter stay exact, and why is it not sharded by series? |
 | [summary-encoding](summary-encoding.md) | How small can a summary be? |
 
 ## Readings in, answers out

@@ -51,7 +51,7 @@ func New(agent *client.Client, cfg Config) *Recorder {
 	cfg.MaxBacklog = cmp.Or(cfg.MaxBacklog, DefaultMaxBacklog)
 	flushing, stopFlushing := context.WithCancel(context.Background())
 	sending, stopSending := context.WithCancel(context.Background())
-	r := &Recorder{sender: newSender(agent, cfg), stopFlushing: stopFlushing, stopSending: stopSending, done: make(chan struct{})}
+	r := &Recorder{sender: newSender(agent.SkippingNewSeries(), cfg), stopFlushing: stopFlushing, stopSending: stopSending, done: make(chan struct{})}
 	r.stripes.init()
 	go r.flush(flushing, time.Now())
 	go func() {

@@ -307,6 +307,9 @@ func (s *sender) repeat(ctx context.Context, writes func() []api.Readings) error
 		}
 		switch {
 		case receipt.Counted:
+			if receipt.Skipped != "" {
+				s.losses.report(fmt.Errorf("readings are lost: %s", receipt.Skipped))
+			}
 			return nil
 		case err == nil: // as in the epoch of the agent's start
 			err = errors.New(receipt.Reason)

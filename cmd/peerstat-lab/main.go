@@ -77,7 +77,8 @@ func seriesFlags(cmd *cobra.Command, o *scenario.SeriesOptions) {
 	cmd.Flags().IntVar(&o.CounterSeries, "series", 0,
 		"labelled counter series, from 100 to 100000, beside a twentieth as many distribution series (default: none, or the day's)")
 	cmd.Flags().IntVar(&o.PerNode, "series-per-node", 0, "instead of --series: labelled counter series that each node writes in an epoch, of 50 times as many")
-	cmd.Flags().IntVar(&o.Routes, "routes", 0, "instead of --series: routes of one distribution, of which each node writes a twentieth; over 4000 fold")
+	cmd.Flags().IntVar(&o.Routes, "routes", 0, "instead of --series: routes of one distribution, of which each node writes a twentieth; over 20000 fold")
+	cmd.Flags().IntVar(&o.Billed, "billed", 0, "instead of --series: series of customers by status, up to 1000000, in counters of 250000; each node writes 2000 of each counter")
 	cmd.Flags().IntVar(&o.FirstReads, "first-reads", o.FirstReads, "nodes that in each epoch read a labelled metric for the first time")
 	// This is off by default: see scenario.SeriesOptions.AllRead, and journal/series.md.
 	cmd.Flags().BoolVar(&o.AllRead, "all-read", false, "have every node watch every series, not one node in each region")
@@ -86,8 +87,8 @@ func seriesFlags(cmd *cobra.Command, o *scenario.SeriesOptions) {
 
 // seriesArguments is the inverse of seriesFlags.
 func seriesArguments(o scenario.SeriesOptions) string {
-	if o.Routes != 0 {
-		return fmt.Sprintf(" --routes %d --first-reads %d --stripe-bytes %d --all-read=%t", o.Routes, o.FirstReads, o.StripeBytes, o.AllRead)
+	if o.Routes != 0 || o.Billed != 0 {
+		return fmt.Sprintf(" --routes %d --billed %d --first-reads %d --stripe-bytes %d --all-read=%t", o.Routes, o.Billed, o.FirstReads, o.StripeBytes, o.AllRead)
 	}
 	if o.CounterSeries == 0 && o.PerNode == 0 {
 		return ""

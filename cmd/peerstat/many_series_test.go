@@ -10,7 +10,7 @@ import (
 	"peerstat/internal/testtool"
 )
 
-// manySeries is the most series of one counter that a node and a fleet keep exactly.
+// manySeries is the most series that one body has.
 const manySeries = 50_000
 
 // wantManySeries reads them a tenth at a time. The writers have each given series i the amount i+1.

@@ -15,6 +15,7 @@ import (
 
 	"peerstat/api"
 	"peerstat/client"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/testtool"
 )
 
@@ -221,8 +222,10 @@ func TestCoverageLeavesOutIncompleteNodesAndCanBeOfTheCounted(t *testing.T) {
 }
 
 func TestFoldedGroupsStateTrueBounds(t *testing.T) {
-	n := newNetwork(t, 1).settle() // not in parallel, since it is busy
-	p := n.nodes[0]
+	testtool.Long(t)
+	t.Parallel()
+	const length = 10 * time.Second
+	p := newNetwork(t, 1, "--epoch", length.String()).nodes[0]
 	var writes []api.Readings
 	var total int64
 	truth := map[string]uint64{}
@@ -236,30 +239,45 @@ func TestFoldedGroupsStateTrueBounds(t *testing.T) {
 		}
 		writes = append(writes, w)
 	}
-	// Smaller counters take all the room but that for 5,000 series.
-	smaller, crowd := map[string]uint64{}, []api.Readings{}
-	for i := range 100 {
-		smaller[fmt.Sprint("small", i)] = 1
-	}
-	for i := range 1 + (manySeries-5000)/len(smaller) {
-		crowd = append(crowd, api.Readings{Labels: map[string]string{"route": fmt.Sprint(i)}, Counters: smaller})
-	}
-	body, err := json.Marshal(slices.Concat(crowd, writes, writes))
+	// Light tenants make the counter fold between the two writes to each of the others. One of them then turns heavy.
+	body, err := json.Marshal(writes)
 	testtool.Must(t, err)
-	n.feedFor(1, func(int) string { return string(body) })
-	nextEpoch()
-	var receipt api.Receipt
-	_, text := p.do("POST", "/v1/readings", string(body))
-	testtool.Must(t, json.Unmarshal([]byte(text), &receipt))
+	bodies := []string{string(body)}
+	const light = 50_000
+	for part := range summary.Counter.SeriesLimit() / light {
+		bodies, total = append(bodies, "["+listOf(light, func(i int) string {
+			return fmt.Sprintf(`{"labels":{"tenant":"l%d"},"counters":{"c":1}}`, part*light+i)
+		})+"]"), total+light
+	}
+	bodies, total = append(bodies, string(body), `{"labels":{"tenant":"l0"},"counters":{"c":999}}`), total+999
+	truth["l0"] = 500
+	var epoch int64
+	for taken := 0; taken < len(bodies); {
+		if taken == 0 {
+			epoch = testtool.NextEpoch(length, 20*time.Millisecond)
+		}
+		var receipt api.Receipt
+		_, text := p.do("POST", "/v1/readings", bodies[taken])
+		testtool.Must(t, json.Unmarshal([]byte(text), &receipt))
+		if taken++; receipt.Epoch != epoch || !receipt.Counted {
+			taken = 0
+		}
+	}
+	final := func(query string) (a api.Answer) {
+		for ; !a.Final; time.Sleep(length / 10) {
+			a = get[api.Answer](p, "/v1/answer?epoch=%d%s", epoch, query)
+		}
+		return a
+	}
 
-	a := p.final(receipt.Epoch, "&by=tenant&le=2")
+	a := final("&by=tenant&le=2")
 	c, short := a.Counters["c"], 0
 	if c.Other == nil {
 		t.Fatalf("nothing is folded in an answer that is %s: %s", a.Status, a.Reason)
 	}
 	sum := c.Other.Sum.Int64()
 	for _, g := range c.Groups {
-		want := 2 * truth[g.Labels["tenant"]]
+		want := cmp.Or(2*truth[g.Labels["tenant"]], 1)
 		if sum += g.Sum.Int64(); g.Sum.Uint64() > want || cmp.Or(g.SumAtMost, g.Sum).Uint64() < want {
 			t.Fatalf("%+v is truly %d", g, want)
 		}
@@ -277,7 +295,7 @@ func TestFoldedGroupsStateTrueBounds(t *testing.T) {
 			t.Fatalf("%+v truly has %d readings", g, want)
 		}
 	}
-	if c := p.final(receipt.Epoch, `&match=tenant="t11999"`).Counters["c"]; cmp.Or(c.SumAtMost, c.Sum).Uint64() < 2*truth["t11999"] {
+	if c := final(`&match=tenant="t11999"`).Counters["c"]; cmp.Or(c.SumAtMost, c.Sum).Uint64() < 2*truth["t11999"] {
 		t.Errorf("a folded tenant is %+v", c)
 	}
 }

@@ -43,6 +43,7 @@ func (a *Agent) RecordLate(dated Pending, batches []*summary.Batch, made Late) {
 	for _, b := range batches {
 		if again := b.AsLate(); again != nil {
 			again.Age = summary.Age{Least: int(open - epochs.At(made.To)), Most: int(open - epochs.At(made.From))}
+			again.SkipNewSeries = true // The dated write may have.
 			late = append(late, again)
 		}
 	}

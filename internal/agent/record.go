@@ -111,6 +111,10 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 	if w.Batches, err = a.prepare(batches); err != nil {
 		return Pending{}, err
 	}
+	skipped, err := a.admit(&w)
+	if err != nil {
+		return Pending{}, err
+	}
 	for _, b := range batches {
 		if b.Memo != nil {
 			w.Memo = b.Memo
@@ -150,7 +154,9 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 			return
 		}
 		p.ticket, p.receipt = taken.Ticket, api.Receipt{Epoch: taken.Epoch, Counted: taken.Counted, Reason: taken.Reason, Duplicate: taken.Duplicate, Awaited: taken.Awaited}
-		a.keepPromises(now, batches)
+		if a.keepPromises(now, batches); !taken.Duplicate {
+			p.receipt.Skipped = skipped
+		}
 		if slices.ContainsFunc(batches, func(b *summary.Batch) bool { return b.Promise != nil }) {
 			p.receipt.Boot, p.receipt.LeftOut = a.boot, a.node.LeftOut()
 		}

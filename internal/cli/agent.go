@@ -109,6 +109,7 @@ func (o *agentOptions) declare(f *pflag.FlagSet) {
 	f.StringVar(&o.agent.Advertise, "advertise", "", "`address` at which peers reach this node (default: one of this machine's at which they are seen to)")
 	f.StringVar(&o.agent.DataDir, "data-dir", "", "`directory` that remembers the fleet across restarts; \"\" for none (default: one under ~/.local/state/peerstat)")
 	f.BoolVar(&o.agent.Ephemeral, "ephemeral", false, "the data directory is deleted after a stop, as a pod's emptyDir is, so a stop must find a peer for its data, and windows do not wait for this node to come back")
+	f.StringSliceVar(&o.agent.NeverFold, "never-fold", nil, "`metrics` that keep every series exact, and refuse new series once they are full, the same on every node")
 	o.agent.MaxHistory = agent.DefaultMaxHistory
 	f.Var((*diskSize)(&o.agent.MaxHistory), "max-history", "most `size` on disk for this node's share of the 35 days of history; past it old minutes go first, and whole hours stay")
 	f.DurationVar(&o.agent.Epoch, "epoch", 10*time.Second, "length of an epoch, 1s to 1h, the same on every node")

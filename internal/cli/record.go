@@ -65,7 +65,7 @@ end in a factor (rt*1000). A metric's name may end in labels of its own: 'reques
 				return usageError(err)
 			}
 			warn := func(text string) { cmd.PrintErrln("peerstat:", plain(text)) }
-			return logfeed.NewStream(reader, agent, warn).Run(cmd.Context(), cmd.InOrStdin())
+			return logfeed.NewStream(reader, agent.SkippingNewSeries(), warn).Run(cmd.Context(), cmd.InOrStdin())
 		}
 		lineFlags.VisitAll(func(f *pflag.Flag) {
 			if f.Changed {

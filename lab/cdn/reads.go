@@ -84,6 +84,9 @@ func (r *round) readWindow(metric, label, window string) {
 	if label != "" {
 		ask += "&by=" + label
 	}
+	if label == "customer" && *customers > 20_000 || label == "route" && *routes > 10_000 { // All would not fit one answer.
+		ask += "&top=10000"
+	}
 	r.time(ask, func() func() (string, error) {
 		text, err := fetch(client.Get(r.url() + "/v1/answer?" + ask))
 		return r.checker(text, err, label)

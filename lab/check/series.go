@@ -9,8 +9,8 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// exactCounters and exactDistributions are how many series a fleet keeps without folding any.
-const exactCounters, exactDistributions = 20_000, 4000
+// exactCounters and exactDistributions are how many series of one metric a fleet keeps without folding any.
+const exactCounters, exactDistributions = 250_000, 20_000
 
 // seriesTruth is what was written to labelled series in one epoch.
 type seriesTruth struct {
@@ -20,7 +20,8 @@ type seriesTruth struct {
 	written [][]written
 	// reporters are the processes that wrote to each metric.
 	reporters []set
-	mayFold   bool
+	// sizes has how many series each metric may have.
+	sizes []int
 	// covered holds the processes that each checked metric covers, or nil if they could not be worked out.
 	covered map[*Metric]set
 }
@@ -35,18 +36,14 @@ func (e *epochCheck) gatherSeries() *seriesTruth {
 	c := e.s.Labelled
 	t := &seriesTruth{
 		epochCheck: e, catalogue: c, written: make([][]written, len(c.Metrics)),
-		covered: map[*Metric]set{},
+		covered: map[*Metric]set{}, sizes: make([]int, len(c.Metrics)),
 	}
 	for range c.Metrics {
 		t.reporters = append(t.reporters, newSet(len(e.marks)))
 	}
-	distributions := 0
 	for _, series := range c.Series {
-		if c.Metrics[series.Metric].Distribution {
-			distributions++
-		}
+		t.sizes[series.Metric]++
 	}
-	t.mayFold = distributions > exactDistributions || len(c.Series)-distributions > exactCounters
 	for i, p := range e.rec.Processes {
 		if !e.confirmed(i) {
 			continue
@@ -111,7 +108,14 @@ func (t *seriesTruth) check(m *Metric) {
 	distribution := t.catalogue.Metrics[index].Distribution
 	t.checkGroup(m.Name, m.Total, whole, distribution, false)
 	// Folding takes values of the label that has the most, so groups by the others stay exact.
-	mayFold := t.mayFold && slices.Contains(m.By, t.catalogue.Labels[0])
+	exact := exactCounters
+	if distribution {
+		exact = exactDistributions
+	}
+	if len(t.s.Regions) > 1 { // A region with under an eighth of the nodes may keep only a fifth.
+		exact /= 5
+	}
+	mayFold := t.sizes[index] > exact && slices.Contains(m.By, t.catalogue.Labels[0])
 	if m.Tail != nil {
 		t.checkTail(m.Name, *m.Tail, m.Groups, groups)
 	}

@@ -28,8 +28,10 @@ type SeriesOptions struct {
 	// PerNode is the other way to ask for series: each node writes so many counter series an epoch, of 50 times
 	// as many. There are no distributions, and only a few readers.
 	PerNode int
-	// Routes is a third way: one distribution with so many routes, which folds if they are over 4,000. Each node reports a twentieth of them.
+	// Routes is a third way: one distribution with so many routes, which folds if they are over 20,000. Each node reports a twentieth of them.
 	Routes int
+	// Billed is a fourth: so many series of a CDN's customers by status, in counters of up to 250,000. Each node reports 2,000 of each counter's.
+	Billed int
 	// FirstReads is how many machines that are no readers read one metric in each epoch.
 	FirstReads int
 	// StripeBytes, if not zero, is what simulated nodes make a stripe's total come to.
@@ -88,6 +90,7 @@ const (
 	// A node reports one in so many of the counter series.
 	counterShare = 50
 	fewReaders   = 3
+	maxBilled    = 1_000_000
 )
 
 // AddSeries gives the fleet series in 20 metrics with 2 to 4 labels, unless the options ask for none. A node reports
@@ -96,8 +99,10 @@ const (
 func (s *Scenario) AddSeries(o SeriesOptions) error {
 	counters, firstReads := o.CounterSeries, o.FirstReads
 	switch {
-	case counters == 0 && o.PerNode == 0 && o.Routes == 0:
+	case counters == 0 && o.PerNode == 0 && o.Routes == 0 && o.Billed == 0:
 		return nil
+	case o.Billed != 0 && (counters != 0 || o.PerNode != 0 || o.Routes != 0 || o.Billed < minSeries || o.Billed > maxBilled):
+		return fmt.Errorf("billed series must be from %d to %d, with no other series", minSeries, maxBilled)
 	case o.Routes != 0 && (counters != 0 || o.PerNode != 0 || o.Routes < minSeries || o.Routes > maxSeries):
 		return fmt.Errorf("routes must be from %d to %d, with no other series", minSeries, maxSeries)
 	case counters != 0 && o.PerNode != 0:
@@ -131,10 +136,13 @@ func (s *Scenario) AddSeries(o SeriesOptions) error {
 		c.addPool(series, max(take, 1), 0, 10)
 	}
 	counters += o.PerNode * counterShare
-	if o.Routes == 0 {
-		add("edge_%02d_total", false, counterMetrics, counters, counters/counterShare)
-	} else {
+	switch {
+	case o.Routes != 0:
 		c.addManyRoutes(o.Routes)
+	case o.Billed != 0:
+		c.addCustomers(o.Billed, values[1])
+	default:
+		add("edge_%02d_total", false, counterMetrics, counters, counters/counterShare)
 	}
 	for region := range s.Regions {
 		c.Readers = append(c.Readers, slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Region == region }))
@@ -152,6 +160,20 @@ func (s *Scenario) AddSeries(o SeriesOptions) error {
 	}
 	s.Labelled = c
 	return nil
+}
+
+// addCustomers adds counters that have so many series in all.
+func (c *Catalogue) addCustomers(n int, statuses []string) {
+	const perCounter, perNode = 250_000, 2000
+	c.Labels[0] = "customer"
+	for ; n > 0; n -= perCounter {
+		c.Metrics = append(c.Metrics, Metric{fmt.Sprintf("billed_%d_total", len(c.Metrics)), false})
+		series := make([]Series, min(n, perCounter))
+		for rank := range series {
+			series[rank] = Series{len(c.Metrics) - 1, map[string]string{"customer": fmt.Sprint("c", rank/len(statuses)), "status": statuses[rank%len(statuses)]}, 1}
+		}
+		c.addPool(series, perNode, 0, 10)
+	}
 }
 
 // addManyRoutes adds a distribution with so many routes, of which one in 500 is slow.

@@ -22,7 +22,7 @@ func wantCaught[T any](t *testing.T, rec *check.Record, fault string, figures *T
 }
 
 func TestWrongTailsAreCaught(t *testing.T) {
-	s := build(t, scenario.Options{Seed: 1, Nodes: 8, Layout: scenario.World, SeriesOptions: scenario.SeriesOptions{Routes: 20_000}, Epochs: 3})
+	s := build(t, scenario.Options{Seed: 1, Nodes: 8, Layout: scenario.World, SeriesOptions: scenario.SeriesOptions{Routes: 100_000}, Epochs: 3})
 	s.Thorough = true
 	rec := run(t, s, sim.Options{Engine: shipped(t)})
 	if r := check.Run(rec); len(r.Violations) > 0 {
@@ -60,7 +60,7 @@ func TestWrongTailsAreCaught(t *testing.T) {
 
 func TestTailsHoldOnABadDay(t *testing.T) {
 	testtool.Long(t)
-	s := build(t, scenario.Options{Seed: 1, Day: scenario.Bad, Nodes: 50, Layout: scenario.World, Distributions: 1, SeriesOptions: scenario.SeriesOptions{Routes: 8000}, Epochs: 4})
+	s := build(t, scenario.Options{Seed: 1, Day: scenario.Bad, Nodes: 50, Layout: scenario.World, Distributions: 1, SeriesOptions: scenario.SeriesOptions{Routes: 26_000}, Epochs: 4})
 	s.Thorough = true
 	r := check.Run(run(t, s, sim.Options{Engine: shipped(t)}))
 	if len(r.Violations) > 0 || r.Series < 4*2000 {

@@ -56,6 +56,8 @@ type Batch struct {
 	// Refused are the metrics of a write that was not taken. They count as Missing if the node has
 	// them, or comes to in this epoch. Other names may be slips, and leave no trace.
 	Refused []Key
+	// NeverFold are metrics that keep all their series, here and in every sum. The batch must come before those that write to them.
+	NeverFold []Key
 	// Lost says that the node lost input without knowing of which metrics.
 	Lost bool
 	// LostAny is Lost for input that may have been of any metric. All those that the node has, or had in the epoch before, are incomplete.
@@ -63,6 +65,8 @@ type Batch struct {
 	// BestEffort is for input whose sender cannot be told of a refusal. A name that finds
 	// no room is then dropped alone, and the rest is taken.
 	BestEffort bool
+	// SkipNewSeries has the rest of the write taken if some of the batch's series are new to a full metric that never folds.
+	SkipNewSeries bool
 	// Input, if not zero, is the way by which the batch's gauges came. A series that two inputs
 	// set in one epoch has no reading, as if it were Incomplete.
 	Input Input
@@ -88,6 +92,7 @@ const (
 	withdraws        // takes back one series of a gauge
 	flags            // makes the metric incomplete
 	doubts           // does so too, but only if the node has the metric
+	exempts          // keeps the metric from folding
 	absorbs          // adds what Condense has gathered
 )
 
@@ -116,7 +121,7 @@ func (w *write) series(b *Batch) (Labels, Input) {
 func (b *Batch) Prepare() error {
 	writes, err := b.writes()
 	if err == nil {
-		*b = Batch{Labels: b.Labels, Age: b.Age, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, Input: b.Input, Senders: b.Senders, Promise: b.Promise, Memo: b.Memo, prepared: writes}
+		*b = Batch{Labels: b.Labels, Age: b.Age, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, SkipNewSeries: b.SkipNewSeries, Input: b.Input, Senders: b.Senders, Promise: b.Promise, Memo: b.Memo, prepared: writes}
 	}
 	return err
 }
@@ -143,7 +148,7 @@ func (b *Batch) PreparedUnder(own Labels) (_ *Batch, err error) {
 
 // unprepared returns how many writes the batch's maps and lists stand for, at most.
 func (b *Batch) unprepared() int {
-	return b.metrics() + len(b.Incomplete) + len(b.Missing) + len(b.Refused)
+	return b.metrics() + len(b.Incomplete) + len(b.Missing) + len(b.Refused) + len(b.NeverFold)
 }
 
 // MayHaveReadings is false for a batch that only asks for a receipt, makes a promise or says that input was lost.
@@ -188,6 +193,9 @@ func (b *Batch) writes() ([]write, error) {
 	}
 	for _, key := range b.Refused {
 		ws = append(ws, write{Key: key, effect: doubts})
+	}
+	for _, key := range b.NeverFold {
+		ws = append(ws, write{Key: key, effect: exempts})
 	}
 	for i := range ws {
 		if err := ws[i].complete(b); err != nil {

@@ -11,17 +11,18 @@ import (
 // demand is what one metric's series ask of their kind's budget. Each metric has one
 // series free, so that a flood of names takes nothing from the labelled ones.
 type demand struct {
-	metric              int
-	extra               int
-	folded, established bool
+	metric int
+	extra  int
+	// offends is set if the metric has folded before, or has over maxMetricLabels.
+	offends     bool
+	established bool
 }
 
-// budgets are how many series of a kind stay exact, and how many the metrics that do not fit among those share.
-type budgets struct {
-	exact, folded int
-	// crowded, if set, replaces exact once some metric does not fit.
-	crowded int
-}
+// budgets are how many series one metric of a kind keeps exact, and how many the metrics that do not fit share.
+type budgets struct{ exact, folded int }
+
+// fullMetrics is how many metrics of a kind may be at their limit at once. It bounds memory.
+const fullMetrics = 4
 
 func (k Kind) nodeSeries() budgets {
 	return cmp.Or(kinds[k].nodeSeries, budgets{exact: k.NodeLimit(), folded: k.NodeLimit()})
@@ -31,31 +32,21 @@ func (k Kind) networkSeries() budgets {
 	return cmp.Or(kinds[k].networkSeries, budgets{exact: k.NetworkLimit(), folded: k.NetworkLimit()})
 }
 
+// SeriesLimit returns how many series one metric of the kind keeps exact in the fleet.
+func (k Kind) SeriesLimit() int { return k.networkSeries().exact }
+
 // allot returns the demands that have to be cut, each with its new extra.
 //
-// Metrics stay as they are while they fit the budget: those that were never folded first,
-// then the established, then the smallest. The others share a second budget equally. So a
-// label with a million values takes nothing from the metrics that fit without it.
+// A metric is judged by its own series: it stays as it is unless it is over the limit, and those that are
+// share a smaller budget equally. Only when the rest pass fullMetrics times the limit do some of them give way: the new first, and then the largest.
 func allot(demands []demand, b budgets) (cut []demand) {
-	order := func(d demand) int {
-		switch {
-		case d.folded:
-			return 2
-		case !d.established:
-			return 1
-		}
-		return 0
-	}
-	slices.SortStableFunc(demands, func(a, b demand) int { return cmp.Or(order(a)-order(b), a.extra-b.extra) })
+	slices.SortStableFunc(demands, func(a, b demand) int {
+		return cmp.Or(oneIf(b.established)-oneIf(a.established), a.extra-b.extra)
+	})
 	var rest []demand
-	room, budget, asked := b.exact, b.folded, 0
+	room, budget := fullMetrics*b.exact, b.folded
 	for _, d := range demands {
-		if asked += d.extra; d.folded || asked > b.exact {
-			room = cmp.Or(b.crowded, b.exact)
-		}
-	}
-	for _, d := range demands {
-		if d.extra <= room && (!d.folded || d.extra <= b.folded) {
+		if !d.offends && d.extra <= min(b.exact, room) {
 			room -= d.extra
 		} else {
 			rest = append(rest, d)
@@ -76,8 +67,8 @@ func allot(demands []demand, b budgets) (cut []demand) {
 func (s *Summary) fold(budget func(Kind) budgets, p plan) {
 	var demands [knownKinds][]demand
 	for i := range s.Metrics {
-		if m := &s.Metrics[i]; m.Series != nil {
-			demands[m.Kind] = append(demands[m.Kind], demand{i, m.cost() - 1, m.folds != nil, m.established})
+		if m := &s.Metrics[i]; m.Series != nil && !m.neverFolds {
+			demands[m.Kind] = append(demands[m.Kind], demand{i, m.cost() - 1, m.folds != nil || m.labelBytes() > maxMetricLabels, m.established})
 		}
 	}
 	for kind := range knownKinds {
@@ -85,6 +76,34 @@ func (s *Summary) fold(budget func(Kind) budgets, p plan) {
 			s.Metrics[d.metric].fold(1+d.extra, p)
 		}
 	}
+}
+
+// foldToShare is fold for when counters and distributions may keep only some share of their series exact, but at least a fifth.
+func (s *Summary) foldToShare(part, whole int64, p plan) {
+	s.fold(func(kind Kind) budgets {
+		b := p.series(kind)
+		if kind == Counter || kind == Distribution {
+			b.exact = max(int(int64(b.exact)*min(part, whole)/whole), b.exact/5)
+		}
+		return b
+	}, p)
+}
+
+// fullRegions is how many regions' parts a root can take in within an epoch, if each has a metric at its limit.
+const fullRegions = 8
+
+// FitRegion folds a new sum of some of a region's nodes to that region's share of what the root can take in. The summary must not be shared yet.
+func (s *Summary) FitRegion(regionNodes, fleetNodes int) {
+	if fullRegions*regionNodes < fleetNodes {
+		s.foldToShare(int64(fullRegions*regionNodes), int64(fleetNodes), plan{})
+	}
+}
+
+func (m *Metric) labelBytes() (bytes int) {
+	for i := range m.Series {
+		bytes += len(m.Series[i].Labels.text)
+	}
+	return bytes
 }
 
 func (m *Metric) cost() (cost int) {
@@ -153,8 +172,9 @@ func (m *Metric) foldSeries(series []Series, room int, p plan) []Series {
 const (
 	// absencesRoom is the part of a summary's size that is kept for dropped names and cuts.
 	absencesRoom = 12_000
-	// maxAllLabels bounds the text of all of a summary's labels, which its dictionary hides.
-	maxAllLabels = 32 << 20
+	// maxMetricLabels bounds the text of one metric's labels, and maxAllLabels that of a summary's, which its dictionary hides.
+	maxMetricLabels = 32 << 20
+	maxAllLabels    = fullMetrics * maxMetricLabels
 )
 
 // shed folds or drops the largest metrics until the summary is within its ceilings, and
@@ -214,20 +234,25 @@ func (s *Summary) forgetNodes(excess int) (dropped bool) {
 	return large != nil
 }
 
-// shrink saves about excess bytes. It halves large labelled metrics first, and then picks
-// metrics to drop: the largest sketches that are not established, and last any others.
+// shrink saves about excess bytes. It halves large labelled metrics first: those that have folded before, and last those
+// that should never. Then it picks metrics to drop: the largest sketches that are not established, and last any others.
 func (s *Summary) shrink(excess, limit int, p plan) (victims map[Key]bool) {
 	type candidate struct {
 		*Metric
 		class, size int
 	}
-	const toFold, newSketch, other = 0, 1, 2
+	const folded, toFold, neverFolds, newSketch, other = 0, 1, 2, 3, 4
 	candidates := make([]candidate, len(s.Metrics))
 	for i := range s.Metrics {
 		c := candidate{&s.Metrics[i], other, s.Metrics[i].Size()}
-		if len(c.Series) > 1 && c.size > limit/64 {
+		switch large := len(c.Series) > 1 && c.size > min(limit/64, 128<<10); {
+		case large && c.folds != nil:
+			c.class = folded
+		case large && !c.neverFolds:
 			c.class = toFold
-		} else if c.Kind.Plain() != Counter && p.rank(c.Key, c.established) >= newcomer {
+		case large:
+			c.class = neverFolds
+		case c.Kind.Plain() != Counter && p.rank(c.Key, c.established) >= newcomer:
 			c.class = newSketch
 		}
 		candidates[i] = c
@@ -238,7 +263,7 @@ func (s *Summary) shrink(excess, limit int, p plan) (victims map[Key]bool) {
 		if excess <= 0 || c.class != candidates[0].class {
 			break
 		}
-		if excess -= c.size; c.class == toFold {
+		if excess -= c.size; c.class <= neverFolds {
 			c.fold(c.cost()/2, p)
 			excess += c.Size()
 		} else {

@@ -57,7 +57,7 @@ func Condense(roster *Roster, batches []*Batch) (*Batch, error) {
 
 // absorb adds a later tally of the same metric, and leaves it unchanged.
 func (t *tally) absorb(part *tally) {
-	t.incomplete = t.incomplete || part.incomplete
+	t.incomplete, t.neverFolds = t.incomplete || part.incomplete, t.neverFolds || part.neverFolds
 	for _, each := range part.cells {
 		c := t.cell(each.labels)
 		c.set(each.gauge, each.doubted, each.inputs)

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAFloodOfSeveralCountersLeavesASmallSummaryAndSparesASmallCounter(t *testing.T) {
+	summary.SetSeriesLimit(t, summary.Counter, 15_000)
 	var r summary.Readings
 	for i := range 20_000 {
 		counters := map[string]uint64{"a": 1, "b": 1, "c": 1}

@@ -62,6 +62,10 @@ func (s *Summary) readTagged(r *wire.Reader) {
 			s.Lots = Lots(r.Bytes(maxLotsSize))
 		case agesTag:
 			s.readAges(r)
+		case neverFoldsTag:
+			s.readNeverFolding(r)
+		case samplesTag:
+			s.Samples = Samples(r.Bytes(maxSamplesSize))
 		default:
 			return
 		}

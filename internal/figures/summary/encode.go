@@ -54,7 +54,10 @@ func (s *Summary) appendWith(b []byte, pairs *pairWriter, flags int) []byte {
 	if s.Lots != "" {
 		b = wire.AppendBytes(append(b, lotsTag), string(s.Lots))
 	}
-	return s.appendAges(b)
+	if s.Samples != "" {
+		b = wire.AppendBytes(append(b, samplesTag), string(s.Samples))
+	}
+	return s.appendNeverFolding(s.appendAges(b))
 }
 
 // context is what the earlier metrics of an encoding leave for the next one.
@@ -103,7 +106,11 @@ func (f *Figures) appendFigures(b []byte) []byte {
 
 func (e *encoder) appendSeries(b []byte, m *Metric) []byte {
 	b = wire.AppendInt(b, len(m.Series))
+	start := len(b)
 	for i := range m.Series {
+		if i == sampled {
+			b = growAlike(b, start, len(m.Series))
+		}
 		s := &m.Series[i]
 		b = e.pairs.appendLabels(b, i == 0)
 		if m.Nodes > 1 {

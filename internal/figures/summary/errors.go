@@ -12,13 +12,16 @@ var (
 	ErrValue    = errors.New("bad value")
 	ErrOverflow = errors.New("overflow")
 	ErrLimit    = errors.New("too many metrics")
+	ErrFull     = errors.New("no room for new series")
 )
 
 // RefusedError says which metric made a batch unacceptable, and why.
 type RefusedError struct {
 	Key
-	Cause  error // ErrName, ErrValue, ErrOverflow or ErrLimit
+	Cause  error // ErrName, ErrValue, ErrOverflow, ErrLimit or ErrFull
 	Detail string
+	// Series is how many have no room, with ErrFull.
+	Series int
 }
 
 func (e *RefusedError) Error() string { return fmt.Sprintf("%s: %v: %s", e.Key, e.Cause, e.Detail) }

@@ -15,6 +15,13 @@ func SetBudgets(t testing.TB, node, network int) {
 	}
 }
 
+// SetSeriesLimit has one metric of a kind keep so many series exact until the test ends. The test must not be parallel.
+func SetSeriesLimit(t testing.TB, kind Kind, series int) {
+	usual := kinds
+	t.Cleanup(func() { kinds = usual })
+	kinds[kind].nodeSeries.exact, kinds[kind].networkSeries.exact = series, series
+}
+
 // SumText returns the sum as a JSON number: a counter's in full digits, any other
 // as Sum, or to 17 digits, such as 3.3999999999999999e+308, where that is infinite.
 func (m *Metric) SumText() json.Number {

@@ -238,11 +238,11 @@ func TestFloodsAreBoundedAndSpoilNothing(t *testing.T) {
 			return b
 		}
 		nodeAt(t, 0, epoch-1, &roster, usual(0))
-		const writes = 120_000
+		const writes = 300_000
 		readings, before := summary.Readings{Roster: &roster}, heap()
 		for i := range writes {
-			if add(t, &readings, flood(i)); i >= writes/2 && i%15 == 0 {
-				add(t, &readings, usual((i-writes/2)/15))
+			if add(t, &readings, flood(i)); i >= writes-60_000 && i%15 == 0 {
+				add(t, &readings, usual((i-writes+60_000)/15))
 			}
 		}
 		held, s := heap()-before, readings.Freeze(summary.Origin{})
@@ -270,14 +270,14 @@ func TestFloodsAreBoundedAndSpoilNothing(t *testing.T) {
 func TestALargeSummaryFoldsToItsCeiling(t *testing.T) {
 	r := rand.New(rand.NewPCG(32, 0))
 	var leaves []*summary.Summary
-	for n := range 8 {
+	for n := range 32 {
 		var readings summary.Readings
 		for range 2400 {
 			add(t, &readings, count(labels(t, "a", fmt.Sprintf("%016x%0230d", r.Uint64(), 0), "b", fmt.Sprintf("%016x%0230d", r.Uint64(), 0)), "c", 1))
 		}
 		leaves = append(leaves, readings.Freeze(summary.Origin{ID: ident.ID{Node: uint64(n)}, Epoch: epoch}))
 	}
-	if m := (tree{TB: t}).merge(region, leaves).Metric(summary.Counter, "c"); m.Sum() != 8*2400 || len(m.Series) > 10_000 {
+	if m := (tree{TB: t}).merge(region, leaves).Metric(summary.Counter, "c"); m.Sum() != 32*2400 || len(m.Series) > 40_000 {
 		t.Errorf("sum %v in %d series", m.Sum(), len(m.Series))
 	}
 }

@@ -146,7 +146,7 @@ func oneIf(b bool) int {
 }
 
 func (t *tally) freeze(o Origin) Metric {
-	m := Metric{Key: t.Key, established: t.established, folds: t.folds}
+	m := Metric{Key: t.Key, established: t.established, neverFolds: t.neverFolds, folds: t.folds}
 	if t.ages != nil {
 		m.ages = new(*t.ages)
 	}

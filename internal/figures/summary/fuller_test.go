@@ -42,6 +42,7 @@ func TestASetHasTheMembersOfBothViews(t *testing.T) {
 }
 
 func TestAFoldedMetricComesFromOneView(t *testing.T) {
+	summary.SetSeriesLimit(t, summary.Distribution, 4000)
 	const routes = 6000
 	var all []*summary.Batch
 	for route := range routes {

@@ -51,8 +51,8 @@ var kinds = [knownKinds]struct {
 
 // Series that fold get less room than those that stay exact, since every node and every merge then fills it.
 var (
-	nodeCounters, networkCounters = budgets{exact: 50_000, crowded: 5000, folded: 5000}, budgets{exact: 50_000, folded: 20_000}
-	nodeSketches, networkSketches = budgets{exact: 4000, folded: 1000}, budgets{exact: 4000, folded: 2000}
+	nodeCounters, networkCounters = budgets{exact: 250_000, folded: 5000}, budgets{exact: 250_000, folded: 20_000}
+	nodeSketches, networkSketches = budgets{exact: 20_000, folded: 1000}, budgets{exact: 20_000, folded: 2000}
 )
 
 // Histograms get less still. A series has every bucket of all that it stands for, where a sketch is pruned.

@@ -18,6 +18,7 @@ type Metric struct {
 
 	whole       int    // see Whole
 	established bool   // on some node's Roster, or in a headline's part, in the last answer
+	neverFolds  bool   // on some node that reported it
 	folds       []fold // sorted by label
 	senders     senders
 	dated       dated
@@ -82,7 +83,7 @@ func combine(shares []*Metric, p plan) Metric {
 			nodes, m.Incomplete, m.whole = nodes+s.Nodes, m.Incomplete+s.Incomplete, m.whole+s.whole
 		}
 		m.established, m.dated = m.established || s.established, m.dated.or(s.dated)
-		m.ages = m.ages.Plus(s.ages)
+		m.ages, m.neverFolds = m.ages.Plus(s.ages), m.neverFolds || s.neverFolds
 		labelled = labelled || s.Series != nil
 	}
 	m.compareSenders(shares, p)
@@ -130,12 +131,8 @@ func combineSeries(shares []*Metric, nodes int, p plan) []Series {
 // copyText gives the series and the folds one text of their own. A decoded metric's labels are one string, so a
 // window that folds would otherwise keep all of each epoch's for the sake of a few. Neither list may be shared.
 func (m *Metric) copyText() {
-	length := 0
-	for i := range m.Series {
-		length += len(m.Series[i].Labels.text)
-	}
 	var text strings.Builder
-	text.Grow(length)
+	text.Grow(m.labelBytes())
 	for i := range m.Series {
 		start := text.Len()
 		text.WriteString(m.Series[i].Labels.text)
@@ -179,7 +176,8 @@ func (p plan) sum(parts []*Figures, disjoint bool, budget, nodes int) Figures {
 	case p.period:
 		f.prune(budget, p.nodeEpochs)
 	case p.window, p.read:
-		f.prune(min(max(readerRoom/max(p.seriesBeside, 1), 2*seriesBudget), readerBudget), MaxNodes)
+		beside := max(p.seriesBeside, 1)
+		f.prune(min(max(readerRoom/beside, min(2*seriesBudget, MaxSize/2/beside), seriesBudget), readerBudget), MaxNodes)
 	case !p.fleet || !isSpread:
 		f.prune(budget, nodes)
 	case listFits(s.ranks, totalList):

@@ -1,15 +1,36 @@
 package summary
 
-// maxPeriodSize bounds the encoded figures of all of a period's slices. With their counts of nodes they then fit one message.
-const maxPeriodSize = 7_000_000
+import (
+	"slices"
+	"time"
+)
 
-// fit folds the slices of a new sum, each by the same share, until they are within maxPeriodSize together. Totals stay exact.
+// maxPeriodSize bounds the encoded figures of all of a period's slices. With their counts of nodes they then fit one message.
+const maxPeriodSize = MaxSize - 1_000_000
+
+// Resent returns a process's period as it may be sent again in every epoch of some length. That cost grows as epochs shrink,
+// so below 10 s counters and distributions keep fewer series exact in proportion, down to a fifth.
+func (p *Period) Resent(epoch time.Duration) *Period {
+	const full = 10 * time.Second
+	if epoch >= full {
+		return p
+	}
+	within, how := *p, plan{window: true, period: true, nodeEpochs: int(p.NodeEpochs())}
+	for i, slice := range p.slices {
+		if slice.figures == nil {
+			continue
+		}
+		within.slices[i].figures = slice.figures.Select(Named(nil))
+		within.slices[i].figures.foldToShare(int64(epoch), int64(full), how)
+	}
+	return &within
+}
+
+// fit sheds from the slices of a new sum as from one summary, until they are within maxPeriodSize together. Totals stay exact.
 func (p *Period) fit(how plan) {
 	var all bulk
-	var figures []*Summary
 	for _, slice := range p.slices {
 		if s := slice.figures; s != nil {
-			figures = append(figures, s)
 			for i := range s.Metrics {
 				all.add(&s.Metrics[i])
 			}
@@ -19,21 +40,30 @@ func (p *Period) fit(how plan) {
 		return
 	}
 	most := all.besideLabels()
-	for _, s := range figures {
-		most += absencesRoom + s.labelsAtMost()
+	for _, slice := range p.slices {
+		if s := slice.figures; s != nil {
+			most += absencesRoom + s.labelsAtMost()
+		}
 	}
-	if most <= maxPeriodSize {
-		return
-	}
-	sizes, total := make([]int64, len(figures)), int64(0)
-	for i, s := range figures {
-		sizes[i] = int64(len(s.Append(nil)))
-		total += sizes[i]
-	}
-	const spared = 64_000 // of each slice, so that the small ones stay whole
-	for i := 0; i < len(figures) && total > maxPeriodSize; i++ {
-		s := figures[i]
-		how.size = spared + int(sizes[i]*(maxPeriodSize-Slices*spared)/total)
-		s.recordAbsences(s.shed(how), []*Summary{s.withoutDropped()}, how)
+	for most > maxPeriodSize {
+		whole := &Summary{Head: spanHead(p.Span())}
+		most = 0
+		for _, slice := range p.slices {
+			if s := slice.figures; s != nil {
+				whole.Metrics, most = append(whole.Metrics, s.Metrics...), most+len(s.Append(nil))
+			}
+		}
+		if most <= maxPeriodSize {
+			return
+		}
+		slices.SortFunc(whole.Metrics, func(a, b Metric) int { return a.compare(b.Key) })
+		how.size = len(whole.Append(nil)) - (most - maxPeriodSize)
+		dropped := whole.shed(how)
+		for i, part := range whole.Split(Slices) {
+			if s := p.slices[i].figures; s != nil {
+				s.Metrics = part.Metrics
+				s.recordAbsences(slices.DeleteFunc(slices.Clone(dropped), func(k Key) bool { return StripeOf(k.Name, Slices) != i }), []*Summary{s.withoutDropped()}, how)
+			}
+		}
 	}
 }

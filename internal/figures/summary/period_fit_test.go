@@ -9,7 +9,7 @@ import (
 )
 
 func TestAPeriodThatWouldNotFitAMessageIsFoldedAndKeepsItsTotals(t *testing.T) {
-	const nodes, metrics, values = 40, 64, 30
+	const nodes, metrics, values = 160, 64, 30
 	var parts []*summary.Period
 	bytes := 0
 	for node := range nodes {
@@ -22,7 +22,7 @@ func TestAPeriodThatWouldNotFitAMessageIsFoldedAndKeepsItsTotals(t *testing.T) {
 		bytes += len(parts[node].Append(nil))
 	}
 	sum := addPeriods(t, parts...)
-	if size := len(sum.Append(nil)); bytes < 9_000_000 || size > 7_500_000 {
+	if size := len(sum.Append(nil)); bytes < 36_000_000 || size > 31_500_000 {
 		t.Fatalf("%d bytes add up to %d", bytes, size)
 	}
 	w := settle(t, epoch, epoch, sum, nil)

@@ -237,9 +237,11 @@ func (r *Readings) foldAll() {
 
 func (r *Readings) fold(kind Kind) {
 	tallies := r.sorted(kind)
-	demands := make([]demand, len(tallies))
+	demands := make([]demand, 0, len(tallies))
 	for i, t := range tallies {
-		demands[i] = demand{i, t.extra(), t.folds != nil, t.established}
+		if !t.neverFolds {
+			demands = append(demands, demand{i, t.extra(), t.folds != nil, t.established})
+		}
 	}
 	u := &r.kinds[kind]
 	for _, d := range allot(demands, kind.nodeSeries()) {

@@ -24,7 +24,7 @@ import (
 // Ceilings on a Summary. Those on the number of metrics are methods of Kind.
 const (
 	// MaxSize is the most bytes that an encoded Summary takes.
-	MaxSize = 8_000_000
+	MaxSize = 32_000_000
 	// MaxHeadlineSize is the most bytes that an encoded headline takes.
 	MaxHeadlineSize = 200_000
 	// MaxNodes is the most nodes that a Summary covers, counted or idle.
@@ -60,9 +60,10 @@ type Head struct {
 	Provisional int
 	// Dated is set if any covered node has taken a write in the epoch that names its own time, and so is in no live answer.
 	Dated bool
-	// Clocks and Lots are those of the counted nodes. They end the encoding, so DecodeHead leaves them out.
-	Clocks Clocks
-	Lots   Lots
+	// Clocks, Lots and Samples are those of the counted nodes. They end the encoding, so DecodeHead leaves them out.
+	Clocks  Clocks
+	Lots    Lots
+	Samples Samples
 	// Stripes is the number of stripes that the nodes propose: a power of two, or 0 if
 	// the headline holds everything. A merge takes the highest.
 	Stripes int

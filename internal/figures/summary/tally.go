@@ -9,6 +9,8 @@ import (
 type tally struct {
 	Key
 	established, incomplete, folded bool
+	// neverFolds is set once a batch has named the metric in NeverFold.
+	neverFolds bool
 	// givenUp is set on a gauge with too many series to hold.
 	givenUp bool
 	amount  uint64 // of all cells
@@ -36,6 +38,10 @@ func (t *tally) extra() int { return max(t.cost-1, 0) }
 
 // take adds a write, and returns by how much extra has grown.
 func (t *tally) take(w *write, b *Batch) (growth int) {
+	if w.effect == exempts {
+		t.neverFolds = true
+		return 0
+	}
 	if t.givenUp || w.effect == flags || w.effect == doubts {
 		t.incomplete = true
 		return 0
@@ -133,7 +139,9 @@ func (t *tally) fold(room int, sieves *int) {
 	t.folded = true
 
 	t.cells, t.cost = t.cells[:0], 0
-	clear(t.index)
+	if clear(t.index); len(old) > 4*(room+maxFoldGap) { // The tables will never be so large again.
+		t.cells, t.index = nil, nil
+	}
 	for i, was := range old { // cells are written no further than they have been read
 		if t.sieve != nil {
 			t.sieve.note(was.labels, labels[i], was.amount)

@@ -254,6 +254,11 @@ func (w *Write) record(metrics []*Metric, note []byte) (api.Receipt, error) {
 func (m *Metric) record() (api.Receipt, error) {
 	receipt, err := m.write.Sink.Record(nil, m.appendBatches(nil)...)
 	refusal, refused := errors.AsType[*summary.RefusedError](err)
+	if refused && errors.Is(err, summary.ErrFull) && !m.batch.SkipNewSeries {
+		m.batch.SkipNewSeries = true
+		m.Decline(refusal.Series, fmt.Errorf("%w: %s", refusal.Cause, refusal.Detail))
+		return m.record()
+	}
 	if !refused {
 		return receipt, err
 	}

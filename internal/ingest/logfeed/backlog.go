@@ -298,6 +298,10 @@ func (s *Stream) offer(ctx context.Context, p *parcel, note api.Readings) error 
 	if err == nil && (p.named.ID != "" || receipt.Feeder != nil) {
 		s.confirmed(p, sent, receipt)
 	}
+	if receipt.Skipped != "" && !s.skipping {
+		s.warnf("numbers are being lost: %s", receipt.Skipped)
+	}
+	s.skipping = s.skipping || receipt.Skipped != ""
 	s.custody.unsure = err == nil && receipt.Boot != s.custody.boot && len(s.custody.epochs) > 0
 	return Counted(receipt, err)
 }

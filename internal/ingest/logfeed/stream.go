@@ -91,6 +91,8 @@ type Stream struct {
 	left error
 	// missed is the latest reason why lines may have been missed.
 	missed string
+	// skipping is set once the agent has left out new series of a full metric.
+	skipping bool
 	// failing is set from any warning about the agent until it takes lines again, and losing from one of loss.
 	failing, losing bool
 	// fed is set once any write has counted.

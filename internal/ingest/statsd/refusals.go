@@ -46,6 +46,8 @@ func refusalOf(err error) *refusal {
 		reason = "statsd_bad_tag"
 	case errors.Is(err, summary.ErrLimit):
 		reason = "statsd_too_many_metrics"
+	case errors.Is(err, summary.ErrFull):
+		reason = "statsd_metric_full"
 	}
 	return &refusal{reason, err.Error()}
 }

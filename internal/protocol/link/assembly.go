@@ -18,7 +18,7 @@ const (
 	assemblyLifetime = 4 * time.Second
 	// At most maxAssemblies long messages are received at once, of maxAssembling bytes in all.
 	// The last quarter of that is kept for messages of up to smallMessage, so that huge ones cannot shut them out.
-	maxAssemblies, maxAssembling, smallMessage = 1024, 24 << 20, 64 << 10
+	maxAssemblies, maxAssembling, smallMessage = 1024, 3 * MaxMessage / 2, 64 << 10
 	// maxTaken bounds the long messages that are remembered as taken.
 	maxTaken = 8192
 )

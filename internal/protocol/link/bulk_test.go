@@ -94,8 +94,10 @@ func TestLongMessagesCrossALossyOceanInOneTrip(t *testing.T) {
 func TestTheLongestMessageArrives(t *testing.T) {
 	n := newNetwork(t, ipv6)
 	n.fate = n.path(20*ms, 0.05, 100)
-	if took := n.timeTo(n.b, n.message(MaxMessage), Bulk); took > 2500*ms {
-		t.Errorf("it took %v", took)
+	for _, size := range []int{8 << 20, MaxMessage} {
+		if took := n.timeTo(n.b, n.message(size), Bulk); took > 2500*ms*time.Duration(size>>23) {
+			t.Errorf("%d bytes took %v", size, took)
+		}
 	}
 }
 

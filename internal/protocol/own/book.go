@@ -261,7 +261,7 @@ func (b *Book) addPages() bool {
 	}
 	b.offload(func() {
 		for i := range additions {
-			additions[i].encoded = additions[i].add(additions[i].closed, b.host.Turns)
+			additions[i].encoded = additions[i].add(additions[i].closed, b.host.Epochs.Length, b.host.Turns)
 		}
 		if synced != wal.Needless {
 			b.awaitSync(synced)
@@ -318,7 +318,7 @@ func (b *Book) saveIndexes() {
 }
 
 // add returns the row's body with some more pages, or nil if it has nothing.
-func (r *row) add(pages []*Page, turns *body.Turns) []byte {
+func (r *row) add(pages []*Page, epoch time.Duration, turns *body.Turns) []byte {
 	defer turns.Take(r.bytes)()
 	for _, p := range pages {
 		r.figures = body.Marked(sum(r.figures, body.Unawaited(p.figures(), p.unawaited)), p.epoch, p.marks)
@@ -329,6 +329,7 @@ func (r *row) add(pages []*Page, turns *body.Turns) []byte {
 	if r.figures == nil {
 		return nil
 	}
+	r.figures = r.figures.Resent(epoch)
 	encoded := r.figures.Bytes()
 	r.bytes = len(encoded)
 	return encoded

@@ -140,7 +140,7 @@ func (q Query) verbatim(index []entry, store Store) (rows []Row, missed misses, 
 	}
 	canBeSplit := q.Shelf != AnswersShelf && len(keys) > 0 && keys[0].Period != keys[len(keys)-1].Period
 	for _, key := range keys {
-		if rows = append(rows, missed.get(store, key)...); canBeSplit && bytesOf(rows) > MaxBody {
+		if rows = append(rows, missed.get(store, key)...); canBeSplit && bytesOf(rows) > maxResult {
 			return nil, missed, ErrTooLarge
 		}
 	}

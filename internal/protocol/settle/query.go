@@ -11,7 +11,6 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
-	"peerstat/internal/protocol/link"
 )
 
 // HistoryKeepers is how many nodes keep each shelf of the history.
@@ -30,6 +29,9 @@ func (tooSlow) Is(err error) bool { return err == ErrUnreached }
 func (tooSlow) Error() string {
 	return "a node that keeps the history took the read and has not finished it in time, so ask for a shorter window, by fewer labels, or again later"
 }
+
+// maxResult bounds a result that could be asked for in parts. One row may be as large as MaxBody.
+const maxResult = 8<<20 - 64<<10
 
 // ErrTooLarge is the result of a read that does not fit one message.
 var ErrTooLarge = errors.New("the result would be over 8 MiB, so name fewer metrics with metric, or ask for fewer steps")
@@ -276,7 +278,7 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 		if sum.Body, err = over(figures, rows, part, q.Metrics, q.Labels...); err != nil {
 			return nil, missed, err
 		}
-		if result, bytes = append(result, sum), bytes+len(sum.Body); bytes > link.MaxMessage {
+		if result, bytes = append(result, sum), bytes+len(sum.Body); bytes > maxResult && len(result) > 1 {
 			return nil, missed, ErrTooLarge
 		}
 	}

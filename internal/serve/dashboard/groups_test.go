@@ -57,7 +57,7 @@ func foldingAgent(t *testing.T) string {
 	t.Helper()
 	address, _ := startAgent(t, append(loneAgent(t), "--epoch=2s")...)
 	writes := []api.Readings{tenant("slow", 1, 1, 9000)}
-	for i := range 3000 {
+	for i := range 19_000 {
 		writes = append(writes, tenant(fmt.Sprint("t", i), 1, 2+200/(i+1), 10))
 	}
 	for i := range 1100 {

@@ -12,12 +12,12 @@ type Local struct{ server *Server }
 // Local returns the server's.
 func (s *Server) Local() Local { return Local{s} }
 
-// RecordJSON is client.Client.RecordJSON.
+// RecordJSON is client.Client.RecordJSON, for a client that skips new series.
 func (l Local) RecordJSON(ctx context.Context, body []byte) (api.Receipt, error) {
 	if err := ctx.Err(); err != nil {
 		return api.Receipt{}, err
 	}
-	pending, refused := l.server.record(body, false)
+	pending, refused := l.server.record(body, false, true)
 	if refused != nil {
 		return api.Receipt{}, refused
 	}

@@ -26,7 +26,7 @@ func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
 	var taken bool
 	if lost := s.withBody(w, r, func(body []byte) {
 		var refused *client.RefusedError
-		if pending, refused = s.record(body, r.Header.Get(api.FirstTryHeader) == "true"); refused != nil {
+		if pending, refused = s.record(body, r.Header.Get(api.FirstTryHeader) == "true", r.Header.Get(api.SkipNewSeriesHeader) == "true"); refused != nil {
 			reply(w, refused.StatusCode, refused.Reply)
 		}
 		taken = refused == nil
@@ -39,11 +39,14 @@ func (s *Server) readings(w http.ResponseWriter, r *http.Request) {
 }
 
 // record gives a body to the agent, or else returns why it is refused.
-func (s *Server) record(body []byte, firstTry bool) (pending agent.Pending, _ *client.RefusedError) {
+func (s *Server) record(body []byte, firstTry, skipNewSeries bool) (pending agent.Pending, _ *client.RefusedError) {
 	request := newRequest(s.series)
 	defer request.release()
 	writes, err := decodeReadings(body, s.series, request.add)
 	if err == nil {
+		for _, b := range request.batches {
+			b.SkipNewSeries = skipNewSeries
+		}
 		pending, err = s.agent.Write(node.Write{Write: own.Write{Batches: request.batches, Feeder: writes.feeder}, Epoch: writes.epoch, At: writes.at, FirstTry: firstTry})
 	}
 	if err == nil {

@@ -203,7 +203,7 @@ func TestSelectorsShareOneReadOfOnlyTheLabelsThatTheyNeed(t *testing.T) {
 
 func TestFoldingIsFlaggedWhereItMatters(t *testing.T) {
 	testtool.Long(t)
-	const tenants = 60_000
+	const tenants = 260_000
 	crowded := []*summary.Batch{requests(1_000_000, "tenant", "heavy", "status", "200")}
 	for i := range tenants {
 		crowded = append(crowded, requests(1, "tenant", fmt.Sprint(i), "status", "500"))
@@ -217,8 +217,8 @@ func TestFoldingIsFlaggedWhereItMatters(t *testing.T) {
 		}
 		return []*summary.Batch{requests(0, "tenant", "light", "status", "500")}
 	})
-	s.want(now, `sum by (status) (increase(`+counter+`[20s]))`, `{status="200"} 1e+06; {status="500"} 60000`)
-	s.want(now, `sum(sum by (tenant) (increase(`+counter+`[20s])))`, `1.06e+06`, folded)
+	s.want(now, `sum by (status) (increase(`+counter+`[20s]))`, `{status="200"} 1e+06; {status="500"} 2.6e+05`)
+	s.want(now, `sum(sum by (tenant) (increase(`+counter+`[20s])))`, `1.26e+06`, folded)
 	s.want(now, `increase(peerstat_folded_total[20s]) > bool 0 and on (tenant) label_replace(vector(1), "tenant", "light", "", "")`,
 		`{status="500", tenant="light"} 1`, folded)
 }

@@ -118,7 +118,7 @@ func TestSortPutsTheSlowestRegionsFirst(t *testing.T) {
 
 func TestASortedAnswerSaysThatFoldingMayHideASlowGroup(t *testing.T) {
 	batches := []*summary.Batch{on(t, timed(1, 9000), "route", "slow")}
-	for i := range 5000 {
+	for i := range 21_000 {
 		batches = append(batches, on(t, timed(2+i%7, 5), "route", fmt.Sprint(i)))
 	}
 	r := readingOf(fleetOf(t, 1, 1, batches...))
@@ -184,14 +184,14 @@ func TestAFoldedGroupHasNoFigureThatMayBeWrong(t *testing.T) {
 	for _, lost := range []float64{1000, -1000} {
 		// acme keeps 100 readings on one node. On the other, busier customers fold its three away.
 		var crowded []*summary.Batch
-		for i := range 5000 {
-			crowded = append(crowded, on(t, timed(5, 10), "customer", fmt.Sprint("c", i)))
-		}
 		for i := range 1000 { // Slower ones take the room that is kept for the tail.
 			crowded = append(crowded, on(t, timed(1, 2000), "customer", fmt.Sprint("s", i)), on(t, timed(3, 1000), "customer", fmt.Sprint("s", i)))
 		}
+		for i := range 20_000 {
+			crowded = append(crowded, on(t, timed(5, 10), "customer", fmt.Sprint("c", i)))
+		}
 		var leaves []*summary.Summary
-		for i, batches := range [][]*summary.Batch{{on(t, timed(100, 10), "customer", "acme")}, append(crowded, on(t, timed(3, lost), "customer", "acme"))} {
+		for i, batches := range [][]*summary.Batch{{on(t, timed(100, 10), "customer", "acme")}, append([]*summary.Batch{on(t, timed(3, lost), "customer", "acme")}, crowded...)} {
 			var readings summary.Readings
 			testtool.Must(t, readings.Add(batches...))
 			leaves = append(leaves, readings.Freeze(summary.Origin{ID: ident.Of("r", fmt.Sprint(i)), Epoch: 1}))
@@ -209,10 +209,10 @@ func TestAFoldedGroupHasNoFigureThatMayBeWrong(t *testing.T) {
 				t.Errorf("the sum is %v, and %+v does not bound it", sum, got)
 			}
 		}
-		if other := ask(t, r, `by=customer&top=1&match=customer=~"c.*"`).Distributions["ms"].Other; other.CountAtMost < 5*4999 || !math.IsNaN(other.Mean) {
-			t.Errorf("the rest of a match has 24,995 readings, but is %+v", other)
+		if other := ask(t, r, `by=customer&top=1&match=customer=~"c.*"`).Distributions["ms"].Other; other.CountAtMost < 5*19_999 || !math.IsNaN(other.Mean) {
+			t.Errorf("the rest of a match has 99,995 readings, but is %+v", other)
 		}
-		if whole := ask(t, r, "").Distributions["ms"]; whole.Mean != (5_250_000+sum)/29_103 {
+		if whole := ask(t, r, "").Distributions["ms"]; whole.Mean != (6_000_000+sum)/104_103 {
 			t.Errorf("the whole metric has the mean %v", whole.Mean)
 		}
 	}

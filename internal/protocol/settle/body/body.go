@@ -12,6 +12,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
@@ -142,6 +143,13 @@ func (b *Body) Covering(ids ident.Ranges) *Body {
 	covering := *b
 	covering.period = b.period.Covering(ids)
 	return &covering
+}
+
+// Resent returns a process's body as it may be sent again in every epoch of some length. See summary.Period.Resent.
+func (b *Body) Resent(epoch time.Duration) *Body {
+	within := *b
+	within.period = b.period.Resent(epoch)
+	return &within
 }
 
 // Covers returns the ids of which a process's body says so in an epoch.

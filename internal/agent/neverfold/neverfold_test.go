@@ -1,0 +1,182 @@
+package neverfold
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/testtool"
+)
+
+const noon = 20_000*day + 12*time.Hour
+
+var (
+	key   = summary.Key{Kind: summary.Distribution, Name: "bill"}
+	limit = key.Kind.SeriesLimit()
+)
+
+// fleet is some guards, and the history of what they have admitted.
+type fleet struct {
+	*testing.T
+	guards  []*Guard
+	now     time.Duration
+	history summary.Readings
+	reads   []func(*summary.Metric)
+}
+
+func newFleet(t *testing.T, nodes int) *fleet {
+	f := &fleet{T: t, now: noon}
+	for range nodes {
+		f.guards = append(f.guards, f.newGuard())
+	}
+	return f
+}
+
+func (f *fleet) newGuard() *Guard {
+	g, err := New([]string{key.Name}, func(_ summary.Key, done func(*summary.Metric)) { f.reads = append(f.reads, done) })
+	testtool.Must(f, err)
+	return g
+}
+
+// epoch gives every guard the total's samples, and ends their reads.
+func (f *fleet) epoch() {
+	f.now += 10 * time.Second
+	var total summary.Samples
+	for _, g := range f.guards {
+		total = total.Plus(g.Samples(f.now))
+	}
+	for _, g := range f.guards {
+		g.Hear(f.now, total, len(f.guards))
+	}
+	for _, done := range f.reads {
+		done(f.metric())
+	}
+	f.reads = nil
+}
+
+func (f *fleet) metric() *summary.Metric {
+	return f.history.Freeze(summary.Origin{}).Metric(key.Kind, key.Name)
+}
+
+func (f *fleet) batches(name string, from, to int) (batches []*summary.Batch) {
+	for i := from; i < to; i++ {
+		labels, err := summary.NewLabels(map[string]string{"customer": fmt.Sprint(i)})
+		testtool.Must(f, err)
+		b := &summary.Batch{Labels: labels, Distributions: map[string][]float64{name: {1}}}
+		testtool.Must(f, b.Prepare())
+		batches = append(batches, b)
+	}
+	return batches
+}
+
+// write gives a node the series from one number up to another.
+func (f *fleet) write(node, from, to int) *summary.RefusedError {
+	admitted, refusal := f.guards[node].Admit(f.now, f.batches(key.Name, from, to))
+	testtool.Must(f, f.history.Add(admitted...))
+	return refusal
+}
+
+// fill writes new series to each node in turn until one refuses, and returns how many were taken.
+func (f *fleet) fill() (taken int) {
+	const step = 200
+	for ; taken < 10*limit; taken += step {
+		node := taken / step % len(f.guards)
+		if node == 0 {
+			f.epoch()
+		}
+		if f.write(node, taken, taken+step) != nil {
+			return taken
+		}
+	}
+	f.Fatal("no write was refused")
+	return 0
+}
+
+func TestAFullMetricTakesOnlyTheSeriesThatTheFleetHasHad(t *testing.T) {
+	f := newFleet(t, 5)
+	taken := f.fill()
+	if m := f.metric(); taken < limit || taken > 2*limit || len(m.Series) != taken {
+		t.Fatalf("%d series were taken, and %d kept", taken, len(m.Series))
+	}
+	f.guards[0] = f.newGuard()
+	for range 6 {
+		f.epoch()
+		for node := range f.guards {
+			_ = f.write(node, 5*limit, 7*limit) // It has the history read.
+		}
+	}
+	for node := range f.guards {
+		if refusal := f.write(node, 0, taken); refusal != nil {
+			t.Errorf("node %d: %v", node, refusal)
+		}
+		refusal := f.write(node, taken-1, taken+2)
+		if refusal == nil || !errors.Is(refusal, summary.ErrFull) || !strings.Contains(refusal.Error(), fmt.Sprintf(`customer="%d"} and 1 more`, taken)) {
+			t.Errorf("node %d: %v", node, refusal)
+		}
+		if batches, refusal := f.guards[node].Admit(f.now, f.batches("other", 0, 3)); refusal != nil || len(batches) != 3 || len(f.guards[node].Full()) != 1 {
+			t.Errorf("node %d has %q full, and says of another metric: %v", node, f.guards[node].Full(), refusal)
+		}
+	}
+}
+
+func TestAWriteThatMaySkipNewSeriesKeepsTheRestAndIsFlagged(t *testing.T) {
+	f := newFleet(t, 1)
+	taken := f.fill()
+	f.epoch()
+	batches := f.batches(key.Name, taken-3, taken+2)
+	for _, b := range batches {
+		b.SkipNewSeries = true
+	}
+	admitted, refusal := f.guards[0].Admit(f.now, batches)
+	var r summary.Readings
+	testtool.Must(t, r.Add(admitted...))
+	if m := r.Freeze(summary.Origin{}).Metric(key.Kind, key.Name); refusal == nil || refusal.Series != 2 || len(m.Series) != 3 || m.Incomplete != 1 {
+		t.Errorf("%d series were taken, with the refusal %v", len(m.Series), refusal)
+	}
+}
+
+func TestANodeThatCannotReadTheHistoryTakesOnlyItsShare(t *testing.T) {
+	f := newFleet(t, 8)
+	f.fill()
+	f.guards[0] = f.newGuard()
+	f.epoch()
+	if refusal := f.write(0, 5*limit, 5*limit+limit/8); refusal != nil {
+		t.Error(refusal)
+	}
+	if refusal := f.write(0, 6*limit, 6*limit+1); refusal == nil || !strings.Contains(refusal.Error(), "yet to read") {
+		t.Errorf("the refusal is %v", refusal)
+	}
+}
+
+func TestAFloodMakesRoomAfterAWholeDayAndSeriesInUseKeepTheirs(t *testing.T) {
+	f := newFleet(t, 2)
+	taken := f.fill()
+	for days, wantFull := range []bool{true, true, false} {
+		f.epoch()
+		if refusal := f.write(0, 0, 200); refusal != nil {
+			t.Errorf("after %d days: %v", days, refusal)
+		}
+		if full := f.write(1, taken+limit, taken+2*limit) != nil; full != wantFull {
+			t.Errorf("after %d days, full is %v", days, full)
+		}
+		f.now += day
+	}
+}
+
+func TestAMetricAtItsLimitIsNeverFull(t *testing.T) {
+	for _, kind := range []summary.Kind{summary.Counter, summary.Distribution, summary.Histogram, summary.Set} {
+		var samples summary.Samples
+		key, full := summary.Key{Kind: kind, Name: "m"}, 0
+		for ; !samples.Full(key); full++ {
+			labels, err := summary.NewLabels(map[string]string{"k": fmt.Sprint(full)})
+			testtool.Must(t, err)
+			samples = samples.Plus(summary.SampleOf(key, labels, 1))
+		}
+		if full <= kind.SeriesLimit() || full > kind.SeriesLimit()*8/5 {
+			t.Errorf("a %s is full with %d series", kind, full)
+		}
+	}
+}
