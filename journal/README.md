@@ -39,6 +39,7 @@ These decisions shape the rest.
 | [zone-sums](zone-sums.md) | What does the root of thousands of sites get and send, and where are their breakdowns kept? |
 | [where-the-time-goes](where-the-time-goes.md) | In which phase do 20,000 and 200,000 real agents wait, and why are the last ones last? |
 | [twenty-thousand-agents](twenty-thousand-agents.md) | Do 20,000 real agents get their answer in 1.5 s, and on real disks? |
+| [starved-writes-and-starts](starved-writes-and-starts.md) | Why did writes and starts fail on starved hosts, and do agents queue for a shared disk? |
 | [the-full-size](the-full-size.md) | What grew faster than the fleet on the way to 200,000 nodes? |
 | [format-4](format-4.md) | How can the datagram format grow without splitting a fleet again? |
 | [format-5](format-5.md) | What goes into format 5, and how is a fleet upgraded to it? |
