@@ -67,4 +67,5 @@ It did not delete more than it added. Without tests, the rule took out 544 lines
   | 337448285, 792720436 | A few epochs stay owed by a crashed node, which they name. |
 
   The hour of 100 ephemeral nodes still had every minute final, the slowest 20 min 13 s after its end.
+- `written_off` is also one too high in seeds 179726084 and 770033 of `settling-ageing`, after a mass crash, which is not traced. In 179725936 an ephemeral node loses power on a full disk, which has cost its log the index. Its next process takes the disk for a new one, and writes its predecessor off.
 - Each write-off has the tree add up about 40 minutes again. That was not measured in a large fleet, where some node always vanishes.

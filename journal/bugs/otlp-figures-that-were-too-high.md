@@ -64,15 +64,26 @@ Four of the first 4,000 had a flagged epoch that was 7 to 15% too high. A trace 
 | 24705 | 5,331 for 5,000, in three epochs | A series that was new just after a restart was spread over its process's whole life, beside the series whose traffic it had taken. | A first value that seems older than its report comes late. |
 | 25996 | 11,280 for 10,000 | A step made the first span after a crash too short to be doubted. | The noted interval says that the sender is slow. |
 
-**Left.** We took the fault for mended too soon. The next 9,000 schedules had four more, which had all failed before too. One is mended above. `TestRareSchedulesOfFaultsRaiseNoEpoch` has the others, and is expected to fail.
+**Left.** We took the fault for mended too soon. The next 9,000 schedules had four more, which had all failed before too. One is mended above, and the others later. After those, 9,000 fresh schedules showed one more cause, and 15,000 another.
+
+| Seed | Read | What happened | Fix |
+| --- | --- | --- | --- |
+| 28233 | 11,410 for 10,000 | After a crash and a rejected report, a new series' first value had no span, and counted at once. | It comes late. |
+| 29152 | 6,531 for 5,000 | The clock stepped back in the first span of a metric that the agent had only followed since its restart. | The sender's other metrics give the usual interval. |
+| 32257 | 5,501 for 5,000 | The clock stepped back by more than an interval, among deltas that waited out a crash. | Reports that have waited may not overlap as a script's may. |
+| 42021 | 14,075 for 10,000 | A lane moved over a gap, whose report then came and was paid in time that the epoch had used. | That time stays taken. |
+| 62063 | 11,465 for 10,000 | The clock stepped back while the agent was away. | Misdated growth that has waited comes late. |
+
+Mending each cause will not end this, so we tried one rule: growth comes late whenever its piece is in doubt. It failed in two ways. None of the first three pieces above was in doubt. And a sender whose every report is in doubt, such as one that moves its start time, read 0 in all epochs.
+
+The last 18,000 schedules had four failures, which all fail without these mends too. `TestRareSchedulesOfFaultsRaiseNoEpoch` has the first, and is expected to fail.
 
 | Seed | Read | What happened |
 | --- | --- | --- |
-| 28233 | 11,410 for 10,000 | After a crash and a rejected report, a new series' first value had no span, and counted at once. |
-| 29152 | 6,531 for 5,000 | The clock stepped back in the first span of a metric that the agent had only followed since its restart. |
-| 32257 | 5,501 for 5,000 | The clock stepped back by more than an interval, among deltas that waited out a crash. |
-
-Eleven causes in about 30,000 schedules suggest that mending each will not end this. Growth could come late whenever its piece is in doubt, which would leave such epochs short and never high. That is not tried.
+| 83810 | 5,276 for 5,000, flagged | The clock stepped back by over two intervals, 7 s before the traffic moved to a new series. Not traced. |
+| 82585 | A total 11,500 too high, as late growth | The agent crashed with no log, just after a backlog that its note did not have yet. Two old reports were then retried. That is the limit of a retry whose first try cannot be known. |
+| 83746 | A total 19,000 short, flagged | The clock stepped back while the agent was away. A retry was then dated later than a higher total, and passed for a fall. |
+| 71516 | 9,423 for 10,000, with no flag | A sender exited in its second interval after a crash. Its short last report seems to have had a script's tolerance. |
 
 ## A total that goes back and forth
 

@@ -344,7 +344,7 @@ func (tr *trial) checkFigures(opens time.Duration) {
 }
 
 func TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged(t *testing.T) {
-	for _, seed := range seedsWith(474, 694, 725, 1760, 2888, 3191, 187, 335, 939, 1455, 1802, 523, 1002, 1010, 1072, 1197, 1204, 1311, 1766, 2027, 2703, 2981, 3044, 3278, 3539, 3654, 4405, 4437, 5703, 6179, 6327, 6736, 8461, 8805, 10149, 13493, 14435, 14558, 15174, 16856, 17264, 19389, 19458, 23690, 24705, 25018, 25996, 26569, 27563, 32956) {
+	for _, seed := range seedsWith(474, 694, 725, 1760, 2888, 3191, 187, 335, 939, 1455, 1802, 523, 1002, 1010, 1072, 1197, 1204, 1311, 1766, 2027, 2703, 2981, 3044, 3278, 3539, 3654, 4405, 4437, 5703, 6179, 6327, 6736, 8461, 8805, 10149, 13493, 14435, 14558, 15174, 16856, 17264, 19389, 19458, 23690, 24705, 25018, 25996, 26569, 27563, 28233, 29152, 32257, 32956, 42021, 62063) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			playFaults(t, seed)
@@ -354,9 +354,7 @@ func TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged(t *testing.T) {
 
 func TestRareSchedulesOfFaultsRaiseNoEpoch(t *testing.T) {
 	known.Bug(t, "A flagged epoch of OTLP can be too high", "which is over", func(t *testing.T) {
-		for _, seed := range []uint64{28233, 29152, 32257} {
-			playFaults(t, seed)
-		}
+		playFaults(t, 83810)
 	})
 }
 
