@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
@@ -72,12 +73,18 @@ func allCuts() (cuts []settle.Cut) {
 
 // The hour has two nodes in its second quarter and otherwise one, but none in the last ten minutes.
 func TestAnyQuartersOfAnHourHaveTheirOwnCountersAndCensus(t *testing.T) {
-	for _, customers := range []int{300, 300_000} { // which fold in the first ten minutes
+	for _, customers := range []int{300, 300_000} { // which fold
 		rng, ledger := rand.New(rand.NewPCG(1, 2)), [summary.Quarters]map[string]float64{{}, {}, {}, {}}
 		leaves := func(epoch int64) (all []*summary.Summary) {
 			quarter := (epoch - first) / 90
 			for node := range 1 + int(quarter%2) - int(quarter/3) {
-				all = append(all, busyLeaf(rng, node, epoch, 20+customers/250*int(1-min((epoch-first)/60, 1)), customers, 3))
+				requests := 20
+				if epoch < first+6 {
+					requests += customers / 20
+				} else if epoch < first+60 {
+					requests += customers / 500
+				}
+				all = append(all, busyLeaf(rng, node, epoch, requests, customers, 3))
 				for _, s := range all[node].Metric(summary.Counter, "requests").Series {
 					for _, group := range []string{"", "customer" + s.Labels.Get("customer"), "status" + s.Labels.Get("status")} {
 						ledger[quarter][group] += s.Sum()
@@ -90,6 +97,8 @@ func TestAnyQuartersOfAnHourHaveTheirOwnCountersAndCensus(t *testing.T) {
 		for nth := range int64(50) {
 			minutes = append(minutes, fleetMinute(nth, leaves))
 		}
+		// With short epochs a minute folds early. Its sums then fold again, and with their quarters.
+		minutes[0].Body = must(body.Decode(minutes[0].Body)).Resent(time.Second).Bytes()
 		fleet, history := hoursOf(minutes)
 		for _, cut := range allCuts() {
 			want := func(group string) (sum float64) {
