@@ -10,8 +10,8 @@ import (
 	"peerstat/internal/testtool"
 )
 
+// It is not parallel, since a process that another test forks would hold the port between two runs.
 func TestARenamedAgentKeepsItsFolderThoughItsNewNameHadOne(t *testing.T) {
-	t.Parallel()
 	home, bind := t.TempDir(), testtool.LastingAddress(t)
 	// run leaves a file of the agent's name in its folder, and says that it last ran some time ago.
 	run := func(name string, ago time.Duration) (folder string) {

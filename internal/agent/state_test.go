@@ -148,8 +148,8 @@ func TestHistoryThatCannotBeUsedIsReported(t *testing.T) {
 	}
 }
 
+// It is not parallel, since a process that another test forks would hold the port between two runs.
 func TestARenamedAgentKeepsItsDefaultFolder(t *testing.T) {
-	t.Parallel()
 	home, bind := t.TempDir(), testtool.LastingAddress(t)
 	old := prepare(t, Config{Name: "old", Bind: bind, StateHome: home})
 	testtool.Must(t, os.WriteFile(old.keeper.dir+"/kept", nil, 0o600))
