@@ -26,6 +26,7 @@ type settlement struct {
 	made []madeTotal
 	// lastMade is the epoch of the last. Inside a cut, the keepers may hear of that answer only from its maker.
 	lastMade int64
+	orphans  orphans
 	// present are the regions in presentIn, which is a recent total.
 	present   map[uint32]bool
 	presentIn *total.Total
@@ -52,7 +53,7 @@ func (n *Node) newSettlement() *settle.Service {
 	return settle.New(settle.Host{
 		Epochs: n.epochs, Now: &n.now, Rand: rand.New(rand.NewPCG(n.cfg.Seed, ident.Mix(n.cfg.Seed, 0, uint64(link.KindRows)))),
 		Link: n.link, Boot: n.boot, Store: store, Figures: body.Figures{Epochs: n.epochs, Turns: &n.settlement.turns}, Offload: n.offload,
-		Contacts: n.possibleKeepers, Joined: n.trusted, Fleet: n.members.Fleet, RegionSize: n.members.Expected, Turn: func() { n.putLiveRows(); n.reportRoom() },
+		Contacts: n.possibleKeepers, Joined: n.trusted, Fleet: n.members.Fleet, RegionSize: n.members.Expected, Turn: func() { n.putLiveRows(); n.adoptOrphans(); n.reportRoom() },
 		Taken: n.taken, Lost: func(key settle.Key) { n.book.Lost(key) }, Outranked: n.clones.Outlived, IsApart: func() bool { return !n.isWithMost() },
 		Newest: func() time.Duration { return n.epochs.Open(n.time.Counted()) },
 	})
@@ -134,16 +135,21 @@ func (n *Node) putLiveRows() {
 			if layers == nil {
 				return !series.Kept(m.epoch, n.calendar.open)
 			}
-			read = func() (*summary.Summary, error) { return sumOfLayers(layers) }
-			for _, layer := range layers {
-				bytes += len(layer)
-			}
+			read, bytes = func() (*summary.Summary, error) { return sumOfLayers(layers) }, sizeOfLayers(layers)
 		}
 		if fingerprint == m.fingerprint {
-			n.putLive(m, summary.Expectation{Nodes: a.Total.Expected, Stopped: n.members.StoppedBefore(a.Total)}, bytes, read)
+			n.putLive(m, a.Total, bytes, read)
+			s.orphans.note(m, a.Total)
 		}
 		return fingerprint == m.fingerprint || a.Final
 	})
+}
+
+func sizeOfLayers(layers [][]byte) (bytes int) {
+	for _, layer := range layers {
+		bytes += len(layer)
+	}
+	return bytes
 }
 
 func sumOfLayers(layers [][]byte) (*summary.Summary, error) {
@@ -155,7 +161,8 @@ func sumOfLayers(layers [][]byte) (*summary.Summary, error) {
 }
 
 // putLive makes the live rows of what read returns, for which it decodes so many bytes.
-func (n *Node) putLive(m madeTotal, expected summary.Expectation, bytes int, read func() (*summary.Summary, error)) {
+func (n *Node) putLive(m madeTotal, headline *total.Total, bytes int, read func() (*summary.Summary, error)) {
+	expected := summary.Expectation{Nodes: headline.Expected, Stopped: n.members.StoppedBefore(headline)}
 	key := settle.LiveKey(n.epochs, m.epoch, uint8(m.lane), m.fingerprint)
 	var rows []settle.Row
 	n.offload(func() {

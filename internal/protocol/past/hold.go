@@ -22,9 +22,12 @@ func (p *Reader) AskHolders(epoch int64, lane engine.Lane) {
 	if !known || e.Version(lane) == 0 {
 		return
 	}
-	p.Recall.Fetch(layersOf(e, lane), func(layers [][]byte, _ error) {
-		p.Recall.After(0, func() { p.Series.Take(epoch, lane, layers) })
-	})
+	p.FetchLayers(e, lane, func(layers [][]byte) { p.Series.Take(epoch, lane, layers) })
+}
+
+// FetchLayers gives done a stripe's total from its holders, or nil, in a later step.
+func (p *Reader) FetchLayers(e recall.Entry, lane engine.Lane, done func([][]byte)) {
+	p.Recall.Fetch(layersOf(e, lane), func(layers [][]byte, _ error) { p.Recall.After(0, func() { done(layers) }) })
 }
 
 func lanesOf(e recall.Entry) []engine.Lane {
