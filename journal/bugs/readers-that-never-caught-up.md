@@ -20,3 +20,19 @@ Asks about the past have a reserve of their own. While one waits for it, no sear
 `TestACrowdOfLongMessagesOnALinkThatQueuesArrivesOneByOne` and `TestAsksAboutThePastLeaveTheReserveToOthers` in `link`, and `TestSearchesOnAStarvedHostAskLittleMoreThanCanBeSent` in `recall`, where 48 fetches made 3,419 asks and now make 445.
 
 **Cost.** A late node may send 2.5 more datagrams a second. A read of the past waits behind layers, and on a starved host it follows no chain of regions.
+
+## A root whose rate fell
+
+The same test failed again after a change of draws, with 4 of 120 final answers lacking their series. A log of requests showed the root taking 10 s to send its first copy of a layer of 160 KB.
+Waits for the CPU made its round trips long, so it took them for a queue and cut its rate. Replies to reads already allowed for twice the node's lateness, and a starved node's layers now do too.
+
+The log also showed four readers that had promised the layer to one another. So we tried passing a retry only to readers that the node itself serves. That was no better, and is not in the product.
+
+| Five draws of two fleets | Failed final reads from the deploy on | The slowest reader after the scale-in, worst draw |
+| --- | --- | --: |
+| Before | 98, 24, 17, 4, 2 | Failed |
+| **A starved node allows for its lateness** | 3, 8, 8, 4, 2 | 4.3 s |
+| Retries go only to served readers | 196, 20, 12, 6, 2 | Failed |
+| Both, on any node | 22, 5, 33, 1, 5 | 4.9 s |
+
+The test is `link.TestWaitsForTheCPUDoNotCutALayersRate`.

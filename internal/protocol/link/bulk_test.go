@@ -204,3 +204,18 @@ func TestACrowdOfLongMessagesOnALinkThatQueuesArrivesOneByOne(t *testing.T) {
 		t.Errorf("%d have arrived", len(served))
 	}
 }
+
+func TestWaitsForTheCPUDoNotCutALayersRate(t *testing.T) {
+	for late, wantCut := range map[time.Duration]bool{0: true, 100 * ms: false} {
+		n := newNetwork(t, ipv4)
+		n.starve(late, 3)
+		n.a.Deliver(n.b.self, KindLayer, n.message(2<<20), Bulk, n.now.Mono+time.Minute)
+		n.run(30 * ms)
+		n.fate = func(_, _ *end) []time.Duration { return []time.Duration{50 * ms} }
+		n.run(500 * ms)
+		peer, _ := n.a.pacer.peers.get(n.b.self.Addr)
+		if isCut := peer.current(n.now.Mono) < topRate; isCut != wantCut {
+			t.Errorf("with timers %v late, the rate is cut: %t", late, isCut)
+		}
+	}
+}
