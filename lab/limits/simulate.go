@@ -49,6 +49,7 @@ func Simulate(ctx context.Context, t Trial, cores int, isControl bool) (Result, 
 		return Result{}, context.Cause(ctx)
 	}
 	result, report, total := tr.result(), f.Check(), 0
+	report.ExcuseStarvation(s)
 	for _, bytes := range sent {
 		total += bytes
 	}

@@ -15,6 +15,9 @@ const (
 	ProblemFull   = "limits_full"
 )
 
+// A message of over pacedAbove bytes yields to all others.
+const pacedAbove = 8 << 10
+
 // Host is what a node lends its service.
 type Host struct {
 	Name   string
@@ -138,7 +141,11 @@ func (s *Service) part(share float64) time.Duration {
 }
 
 func (s *Service) deliver(to link.Peer, body []byte, within time.Duration) *link.Transfer {
-	return s.Link.Deliver(to, link.KindLimits, body, link.Bulk, s.Now.Mono+within)
+	pace := link.Steady // Spare copies would slow the live answer behind a shared queue.
+	if len(body) > pacedAbove {
+		pace = link.Bulk
+	}
+	return s.Link.Deliver(to, link.KindLimits, body, pace, s.Now.Mono+within)
 }
 
 // diagnose reports what the list in force shows to be wrong.
