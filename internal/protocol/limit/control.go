@@ -11,7 +11,8 @@ import (
 
 // Side is whom an epoch's answer covers.
 type Side struct {
-	Epoch             int64
+	Epoch int64
+	// Counted includes the nodes that sit the epoch out, since they decide requests too.
 	Counted, Expected int
 	// Partial is set if enough nodes are out of reach for their traffic to matter.
 	Partial bool

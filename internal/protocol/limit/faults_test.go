@@ -242,6 +242,25 @@ func TestNodesWithoutLimitsRelayThem(t *testing.T) {
 	}
 }
 
+func TestARestartInACutSiteDoesNotThrottleItsKeys(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, scenario.Options{}, limit.Plan{Rate: 22, Quota: limit.Unlimited})
+	denied := 0
+	traffic := func() {
+		if d, err := w.Allow(8, "api", "acme", 1); err == nil && d.Verdict != limit.Allowed {
+			denied++
+		}
+	}
+	w.run(12*epoch+epoch/2, traffic)
+	w.Cut(scenario.Regions(2))
+	w.run(4*epoch, traffic)
+	w.Kill(8)
+	w.Start(8, scenario.SameDisk)
+	if w.run(8*epoch, traffic); denied > 0 {
+		t.Errorf("%d requests of a key at 90%% of its rate are denied", denied)
+	}
+}
+
 func TestLightKeysReachNoOtherNode(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, scenario.Options{}, limit.Plan{Rate: 1000, Quota: 1e6})

@@ -3,6 +3,7 @@ package limit
 // This file gets counts to the root, and has the root decide.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -39,6 +40,8 @@ type upward struct {
 	isCollected bool
 	// usual is the node's moving average of each listed subject's admissions, while the fleet is whole.
 	usual map[Subject]float64
+	// averaged counts the rounds that those are from, up to usualEpochs.
+	averaged int
 
 	// pile, versions and news are what the node has yet to pass on or decide.
 	pile     map[Subject]*count
@@ -150,18 +153,21 @@ func (s *Service) collectUsual() {
 	u.usual = make(map[Subject]float64, len(last))
 	for i := range s.list.entries {
 		e := &s.list.entries[i]
-		usual := last[e.Subject]
-		if t := u.own[e.Subject]; s.side.Partial {
+		usual, admitted := last[e.Subject], cmp.Or(u.own[e.Subject], &tally{}).admitted
+		switch {
+		case u.averaged < usualEpochs: // The process is new, and its predecessor is taken to have had as much.
+			usual = admitted
+		case !s.side.Partial:
+			usual = averaged(usual, admitted)
+		}
+		if s.side.Partial {
 			s.heap(e.Subject, count{amount: e.amount, usual: usual})
-		} else if t != nil {
-			usual = averaged(usual, t.admitted)
-		} else {
-			usual = averaged(usual, 0)
 		}
 		if usual > negligible {
 			u.usual[e.Subject] = usual
 		}
 	}
+	u.averaged = min(u.averaged+1, usualEpochs)
 }
 
 func (s *Service) isListed(subject Subject) bool { return s.list.find(subject) != nil }

@@ -70,7 +70,7 @@ func (n *Node) answerLimits(a Answer) {
 		return
 	}
 	n.limits.Answered(limit.Side{
-		Epoch: a.Epoch, Counted: a.Total.Counted, Expected: a.Expected, Majority: n.members.IsMajority(a.Total),
+		Epoch: a.Epoch, Counted: a.Total.Counted + a.Total.Idle, Expected: a.Expected, Majority: n.members.IsMajority(a.Total),
 		Partial: a.Status == Partial || float64(a.Total.Cut()) > cutShare*float64(a.Expected),
 	})
 }
