@@ -18,6 +18,8 @@ const (
 	askGap, catchUpWait = 400 * time.Millisecond, 3 * time.Second
 	// overdue is the share of an epoch, from its answer, after which a node asks for the list.
 	overdue = 0.35
+	// maxReferrals is how many a node follows as it starts.
+	maxReferrals = 64
 	// maxState is about the most postings in a reply.
 	maxState = 4 * maxRows
 )
@@ -35,6 +37,7 @@ type downward struct {
 	askedFor int64
 	// catchUpBy is zero once the gate decides quotas.
 	catchUpBy time.Duration
+	referrals int
 }
 
 type child struct {
@@ -93,8 +96,7 @@ func (s *Service) takeList(from link.Peer, r *wire.Reader) error {
 	s.gate.Ledger.merge(l.changes, false)
 	isAlike := s.gate.Ledger.checksum() == checksum
 	if s.enforce(l, isInStep && isAlike); !isInStep || !isAlike {
-		s.down.askAt = 0
-		s.ask(from)
+		s.askNow(from)
 	}
 	return nil
 }
@@ -103,8 +105,31 @@ func (s *Service) takeList(from link.Peer, r *wire.Reader) error {
 func (s *Service) ask(peer link.Peer) {
 	if d := &s.down; s.Now.Mono >= d.askAt {
 		d.askAt = s.Now.Mono + min(askGap, s.part(rootWait))
-		s.deliver(peer, appendChecksums(appendRank([]byte{formAsk}, s.list.rank), s.gate.Ledger.checksums()), s.part(1))
+		s.askNow(peer)
 	}
+}
+
+func (s *Service) askNow(peer link.Peer) {
+	s.deliver(peer, appendChecksums(appendRank([]byte{formAsk}, s.list.rank), s.gate.Ledger.checksums()), s.part(1))
+}
+
+// isCurrent reports whether the node has the ledger of one of the last two rounds.
+func (s *Service) isCurrent() bool { return s.down.isInStep && s.list.epoch >= s.open-2 }
+
+// Refer takes a message for a node that has no current ledger. It sends a peer that asks for one on towards the root,
+// since few nodes may have limits, and the root then has their ledger.
+func Refer(l *link.Endpoint, from link.Peer, body []byte, giver func() (link.Peer, bool)) {
+	if peer, ok := giver(); ok && len(body) > 0 && body[0] == formAsk {
+		l.Send(from, link.KindLimits, peer.Append([]byte{formReferral}))
+	}
+}
+
+func (s *Service) takeReferral(r *wire.Reader) error {
+	if d, peer := &s.down, link.ReadPeer(r); r.Err() == nil && d.catchUpBy != 0 && d.referrals < maxReferrals && peer.ID != s.Link.Self().ID {
+		d.referrals++
+		s.askNow(peer)
+	}
+	return r.Err()
 }
 
 func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
@@ -112,12 +137,15 @@ func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
 	if r.Err() != nil {
 		return r.Err()
 	}
+	if !s.isCurrent() {
+		Refer(s.Link, from, []byte{formAsk}, s.Giver)
+	}
 	var encoded []byte
 	if s.list.outranks(has) {
 		encoded = s.list.encoded
 	}
 	which, postings := s.gate.Ledger.differing(&checksums, maxState)
-	body := appendRank(wire.AppendBool([]byte{formState}, s.down.isInStep && len(postings) < maxState), s.list.rank)
+	body := appendRank(wire.AppendBool([]byte{formState}, s.isCurrent() && len(postings) < maxState), s.list.rank)
 	body = wire.AppendBytes(wire.AppendBytes(body, encoded), which)
 	s.deliver(from, appendPostings(body, postings), s.part(1))
 	return nil
@@ -135,8 +163,7 @@ func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
 		s.caughtUp()
 	}
 	if len(postings) >= maxState { // There is more.
-		s.down.askAt = 0
-		s.ask(from)
+		s.askNow(from)
 	}
 	if len(encoded) == 0 {
 		return nil
@@ -150,7 +177,7 @@ func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
 
 func (s *Service) caughtUp() {
 	s.down.catchUpBy = 0
-	s.gate.catchUp()
+	s.gate.setCaughtUp(true)
 }
 
 // stepAsking fetches the list from any peer when the node has just started, or its parent has not brought it.

@@ -1,6 +1,7 @@
 package limit_test
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -31,7 +32,7 @@ const (
 	epoch = 10 * time.Second
 )
 
-// world is nine nodes in three regions.
+// world is a fleet in three regions, as a rule of nine nodes.
 type world struct {
 	*limits.Fleet
 	t *testing.T
@@ -43,12 +44,12 @@ type world struct {
 
 // newWorld gives every node the limit "api". A quota's day is far from its end.
 func newWorld(t *testing.T, o scenario.Options, plan limit.Plan) *world {
-	o.Seed, o.Nodes, o.Layout, o.Epochs = o.Seed+*seed, nodes, scenario.Equal, 200
+	o.Seed, o.Nodes, o.Layout, o.Epochs = o.Seed+*seed, cmp.Or(o.Nodes, nodes), scenario.Equal, 200
 	s, err := scenario.New(o)
 	testtool.Must(t, err)
 	s.Regions, s.Seeds = s.Regions[:3], []int{0, 3, 6}
 	for i := range s.Nodes {
-		s.Nodes[i].Region, s.Nodes[i].Place = i/3, i/3
+		s.Nodes[i].Region, s.Nodes[i].Place = 3*i/o.Nodes, 3*i/o.Nodes
 	}
 	w := &world{t: t, origin: time.Unix(0, int64(s.Calendar().Open(s.Base()))).UTC()}
 	tap := func(_ time.Duration, _ int, _ netip.AddrPort, payload []byte) {
@@ -189,6 +190,47 @@ func TestAQuotaOpensWithItsNextPeriodOrAHigherPlan(t *testing.T) {
 	w.run(2*time.Second, nil)
 	if !w.admits(2, "acme", 100) {
 		t.Error("the next day does not have the whole quota")
+	}
+}
+
+func TestUseCountsAgainstAQuotaThatIsLowered(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, scenario.Options{}, quotaOf(1e6))
+	w.run(3*epoch, nil)
+	w.admits(4, "acme", 2500)
+	w.run(10*epoch, nil)
+	for machine := range nodes {
+		w.Use(machine, w.rules(quotaOf(1000), 12*time.Hour))
+	}
+	w.run(epoch+epoch/2, nil)
+	w.denies("acme", epoch, "after its quota is lowered")
+}
+
+func TestANewAgentFindsTheLedgerWhereFewNodesHaveLimits(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, scenario.Options{Seed: 3, Nodes: 45}, limit.Plan{})
+	w.Rules = func(machine int) []limit.Rule {
+		if machine%15 == 14 {
+			return w.rules(quotaOf(5), 12*time.Hour)
+		}
+		return nil
+	}
+	w.run(3*epoch, nil)
+	if !w.admits(14, "acme", 5) {
+		t.Fatal("a new key is denied")
+	}
+	for _, machine := range []int{29, 44, 29, 44} {
+		w.run(2*epoch+epoch*3/10-w.Now()%epoch, nil)
+		for w.Stop(machine); w.Running(machine); {
+			w.run(time.Second/10, nil)
+		}
+		w.Wipe(machine)
+		w.Start(machine, scenario.EmptyDisk)
+		w.run(epoch, func() {
+			if w.admits(machine, "acme", 1) {
+				t.Fatalf("#%d admits a spent key at %v", machine, w.Now())
+			}
+		})
 	}
 }
 

@@ -40,8 +40,8 @@ type Decision struct {
 var (
 	// ErrUnknown marks a request for a limit that the node does not have.
 	ErrUnknown = errors.New("no such limit")
-	// ErrStarting is for a quota, until the node has asked its peers what has been spent.
-	ErrStarting = errors.New("this agent has only just started, and is fetching what has been spent of the quotas: try again in a second")
+	// ErrStarting is for a quota, until the node has asked its peers what has been spent, and after its last save.
+	ErrStarting = errors.New("this agent is stopping, or has only just started and is fetching what has been spent of the quotas: try again in a second")
 )
 
 // Gate decides requests. It is safe for concurrent use, and waits for no peer, no disk and no call on the node.
@@ -59,6 +59,8 @@ type Gate struct {
 	random       *rand.Rand
 	// caughtUp is set once the ledger has been compared with a peer's, or none has answered in time.
 	caughtUp bool
+	// isClosed is set for the last save.
+	isClosed bool
 	// uncounted is how many requests have found no room in open.
 	uncounted uint64
 }
@@ -88,10 +90,18 @@ func NewGate(epoch time.Duration, seed uint64) *Gate {
 // use replaces the rules.
 func (g *Gate) use(rules []Rule) {
 	states, version := map[string]*ruleState{}, versionOf(rules)
+	for _, r := range rules {
+		states[r.Name] = &ruleState{Rule: r}
+	}
+	// Use that was too light to pass on may be much of a lower quota.
+	g.Ledger.each(func(_ *shard, s Subject, a *account) {
+		if r := states[s.Limit]; r != nil && r.planOf(s.Key).Quota < a.quota {
+			a.quota = max(r.planOf(s.Key).Quota, 1)
+		}
+	})
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, r := range rules {
-		states[r.Name] = &ruleState{Rule: r}
 		if old := g.rules[r.Name]; old != nil {
 			states[r.Name].decisions = old.decisions
 		}
@@ -131,7 +141,7 @@ func (g *Gate) Allow(now clock.Time, name, key string, cost float64) (Decision, 
 		quota.Ends = r.periodEnd(now.Wall)
 		if d.RetryAfter = g.awaitQuota(now, quota, plan.Quota, max(cost, 1)); d.RetryAfter > 0 {
 			d.Verdict = OverQuota
-		} else if !g.caughtUp {
+		} else if !g.caughtUp || g.isClosed {
 			return Decision{}, ErrStarting
 		}
 	}
@@ -235,8 +245,14 @@ func (g *Gate) enforce(l *list) {
 	g.list = l
 }
 
-func (g *Gate) catchUp() {
+func (g *Gate) setCaughtUp(is bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.caughtUp = true
+	g.caughtUp = is
+}
+
+func (g *Gate) closeLedger() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.isClosed = true
 }

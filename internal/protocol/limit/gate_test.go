@@ -23,7 +23,7 @@ func at(d time.Duration) clock.Time {
 func gateFor(plan Plan, overrides map[string]Plan) *Gate {
 	g := NewGate(testEpoch, 1)
 	g.use([]Rule{{Name: "api", Plan: plan, Per: calendar.Day, Zone: time.UTC, Overrides: overrides}})
-	g.catchUp()
+	g.setCaughtUp(true)
 	return g
 }
 
@@ -91,6 +91,14 @@ func TestConcurrentRequestsGetExactlyTheQuota(t *testing.T) {
 	}
 	if clients.Wait(); total.Load() != 1000 {
 		t.Errorf("%d are admitted", total.Load())
+	}
+}
+
+func TestNoQuotaIsSpentAfterTheLastSave(t *testing.T) {
+	g := gateFor(Plan{Unlimited, 10}, nil)
+	NewService(Host{Epochs: clock.Epochs{Length: testEpoch}, Now: new(at(0))}, g).Close()
+	if _, err := g.Allow(at(0), "api", "acme", 1); !errors.Is(err, ErrStarting) {
+		t.Errorf("a request gives %v", err)
 	}
 }
 

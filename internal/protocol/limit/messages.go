@@ -17,6 +17,7 @@ const (
 	formList
 	formAsk
 	formState
+	formReferral
 )
 
 // recordFormat begins each record that a node saves.

@@ -67,6 +67,10 @@ func (s *Service) Gate() *Gate { return s.gate }
 
 // Use replaces the node's rules. It keeps them, and the caller has checked them.
 func (s *Service) Use(rules []Rule) {
+	if s.version == 0 && len(rules) > 0 && !s.isCurrent() {
+		s.down.catchUpBy, s.down.referrals = s.Now.Mono+catchUpWait, 0
+		s.gate.setCaughtUp(false)
+	}
 	s.gate.use(rules)
 	s.version = s.gate.version
 	s.diagnose()
@@ -131,6 +135,8 @@ func (s *Service) Handle(from link.Sender, body []byte) error {
 		return s.takeAsk(from.Peer, r)
 	case formState:
 		return s.takeState(from.Peer, r)
+	case formReferral:
+		return s.takeReferral(r)
 	}
 	return link.ErrKind
 }

@@ -382,6 +382,7 @@ func (s *Service) handOver() time.Duration {
 
 // Close puts the use of quotas that no peer has taken back into the ledger, for the node's next process.
 func (s *Service) Close() {
+	s.gate.closeLedger()
 	for _, d := range s.up.deliveries {
 		if !d.Acked() {
 			s.takeBack(d)

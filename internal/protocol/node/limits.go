@@ -77,6 +77,7 @@ func (n *Node) answerLimits(a Answer) {
 
 func (n *Node) handleLimits(from link.Sender, body []byte) error {
 	if n.limits == nil && !limit.IsReport(body) {
+		limit.Refer(n.link, from.Peer, body, n.giver)
 		return nil
 	}
 	n.startLimits()
