@@ -36,11 +36,12 @@ type lines struct {
 	list   []line
 }
 
-// reporter is a peer that has sent reports of some regions. Told is for how many it has been sent lines.
+// reporter is a peer that has sent reports of some regions.
 type reporter struct {
 	// centres are those whose own nodes may be behind it. They need their neighbours' lines too.
 	regions, centres []uint32
-	told             int
+	// told are the regions whose lines went with the first total that it was given.
+	told []uint32
 	// isSpanned is set if it has its neighbours' floors.
 	isSpanned bool
 }
@@ -163,21 +164,28 @@ func (r *Roster) linesFor(o *round, to ident.ID, revises, sameChildren bool) []b
 			all.regions, all.centres = append(all.regions, child.regions...), append(all.centres, child.centres...)
 		}
 		slices.Sort(all.regions)
+		slices.Sort(all.centres)
+		all.regions, all.centres = slices.Compact(all.regions), slices.Compact(all.centres)
 	}
-	hasFirst := revises && known && p.told == len(all.regions)
-	if p.told = len(all.regions); known {
+	chosen := o.lines.neededBy(all, to.Region)
+	if revises && p.told != nil {
+		chosen = slices.DeleteFunc(chosen, func(at int) bool {
+			_, wasTold := slices.BinarySearch(p.told, o.lines.list[at].id)
+			return wasTold && !o.lines.list[at].isRevised
+		})
+	} else if known {
+		p.told = make([]uint32, len(chosen))
+		for i, at := range chosen {
+			p.told[i] = o.lines.list[at].id
+		}
 		o.reporters[to] = p
 	}
-	return o.lines.encode(all, to.Region, hasFirst)
+	return o.lines.encode(chosen, all, to.Region)
 }
 
-func (ls *lines) encode(p reporter, home uint32, onlyRevised bool) []byte {
-	var chosen []int
-	choose := func(at int) {
-		if ls.list[at].isRevised || !onlyRevised {
-			chosen = append(chosen, at)
-		}
-	}
+// neededBy returns the places of the lines that a peer in some region needs, in order.
+func (ls *lines) neededBy(p reporter, home uint32) (chosen []int) {
+	choose := func(at int) { chosen = append(chosen, at) }
 	for _, region := range append([]uint32{home}, p.regions...) {
 		if at, found := ls.find(region); found {
 			choose(at)
@@ -187,11 +195,15 @@ func (ls *lines) encode(p reporter, home uint32, onlyRevised bool) []byte {
 		ls.walk(region, -1, choose)
 		ls.walk(region, 1, choose)
 	}
-	if chosen == nil {
+	slices.Sort(chosen)
+	return slices.Compact(chosen)
+}
+
+// encode returns the lines at some places, as a peer is to get them, or nil if there are none.
+func (ls *lines) encode(chosen []int, p reporter, home uint32) []byte {
+	if len(chosen) == 0 {
 		return nil
 	}
-	slices.Sort(chosen)
-	chosen = slices.Compact(chosen)
 	b, near := wire.AppendInt(binary.BigEndian.AppendUint32(nil, ls.digest), len(chosen)), ls.around(home)
 	for i, at := range chosen {
 		l := &ls.list[at]
@@ -244,7 +256,7 @@ func (r *Roster) handleLines(from link.Peer, body []byte) error {
 	in := wire.NewReader(body)
 	if o := r.round(in.Varint()); in.Len() > 0 {
 		r.receiveLines(o, in)
-	} else if lines := o.lines.encode(reporter{}, from.ID.Region, false); lines != nil {
+	} else if lines := o.lines.encode(o.lines.neededBy(reporter{}, from.ID.Region), reporter{}, from.ID.Region); lines != nil {
 		r.reply(from, link.KindLines, append(binary.AppendVarint(nil, o.epoch), lines...))
 	}
 	return in.Err()
