@@ -73,7 +73,7 @@ func (r *round) bundlesOf(t *tie) []*bundle {
 }
 
 // confirm returns the confirmations of a peer's bundles, and the regions that need not be spelt out. Unless all are due, it leaves out
-// those that have no untold node. A peer that asks who is in the total may lack a bundle, so what it has offered is spelt out too.
+// those that have no untold node. A deputy that asks who is in the total may lack a bundle, so what it has offered is spelt out too.
 func (r *round) confirm(t *tie, allDue bool, untold roll.Book) (all []confirmation, regions map[uint32]bool) {
 	asks := t.heard.flags&flagTeach != 0
 	for _, b := range r.bundlesOf(t) {
@@ -93,7 +93,7 @@ func (r *round) confirm(t *tie, allDue bool, untold roll.Book) (all []confirmati
 		}
 		for i := range c.confirmed(b) {
 			region := b.rolls[i].Region
-			regions[region] = !asks || len(t.offered.Of(region)) == 0
+			regions[region] = !asks || !t.isMate() || len(t.offered.Of(region)) == 0
 		}
 	}
 	return all, regions
@@ -113,12 +113,12 @@ func (c confirmation) confirmed(b *bundle) iter.Seq[int] {
 	}
 }
 
-// spellOut adds to some news the rolls and the names that its confirmations stand for. It skips those of bundles that the node lacks.
-func (r *round) spellOut(n *news) {
+// spellOut adds to some news the rolls and the names that its confirmations stand for. It skips those of bundles that the node lacks, and reports whether it had all.
+func (r *round) spellOut(n *news) bool {
 	if len(n.confirmations) == 0 {
-		return
+		return true
 	}
-	in := slices.Clone(n.in)
+	in, hadAll := slices.Clone(n.in), true
 	for i, page := range n.in {
 		n.moreNames.byRegion[page.Region] = unnamed
 		if len(n.names) == len(n.in) && n.names[i] != 0 {
@@ -128,7 +128,7 @@ func (r *round) spellOut(n *news) {
 	for _, c := range n.confirmations {
 		b := r.bag.bundle(c.hash)
 		if b == nil {
-			n.moreNames.all = false
+			n.moreNames.all, hadAll = false, false
 			continue
 		}
 		for i := range c.confirmed(b) {
@@ -136,6 +136,7 @@ func (r *round) spellOut(n *news) {
 		}
 	}
 	n.in, n.names = roll.BookOf(in), nil
+	return hadAll
 }
 
 func appendConfirmations(b []byte, all []confirmation) []byte {
