@@ -83,7 +83,7 @@ func (c *zoneCover) add(region uint32, nodes roll.Roll) {
 }
 
 // extend takes the bag's zone sums that have only wanted nodes, the largest first. It takes the node's own only if
-// asked, since the summands are the better choice for any other use than the one that the sum was made for.
+// asked, since the summands serve a total, a flood and a peer that wants nodes apart better.
 func (c *zoneCover) extend(b *bag, withOwn bool, wanted func(*pile) roll.Roll) {
 	isUnwanted := func(page offered) bool {
 		return c.nodes[page.id()].Common(page.roll) > 0 || !wanted(b.pile(page.id())).Holds(page.roll)
@@ -104,7 +104,7 @@ func (r *round) zoneSumsFor(t *tie) (c zoneCover) {
 	if len(t.apart) > 0 {
 		c.extend(&r.bag, false, func(p *pile) roll.Roll { return r.takes(t, p).Both(t.apart.Of(p.region)) })
 	}
-	c.extend(&r.bag, r.carriesZoneTo(t), func(p *pile) roll.Roll { return r.takes(t, p).Minus(t.apart.Of(p.region)) })
+	c.extend(&r.bag, !r.floods(t), func(p *pile) roll.Roll { return r.takes(t, p).Minus(t.apart.Of(p.region)) })
 	return c
 }
 
