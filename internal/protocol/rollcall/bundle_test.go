@@ -86,3 +86,11 @@ func TestADeputyThatLacksAnOfferTakesNoRollForEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestACarrierThatHasLostItsOfferAsksForAllAgain(t *testing.T) {
+	carrier, rolls := abridgedRound(t)
+	tellFromRoot(t, carrier, rolls[:50], []roll.Book{rolls[:50]}, func(t *tie) { t.down = lead })
+	if root := carrier.ties[len(carrier.ties)-1]; root.asks&flagReset == 0 {
+		t.Error("it asks for no reset")
+	}
+}
