@@ -14,6 +14,9 @@ import (
 // Two nodes of a region may each have a slow link to another, and the way between them leads through the tree.
 // All nodes on such ways relay: they flood their parents and slow bridges, and those below them that relay too.
 
+// Once it has a majority's total, a node of a wide fleet relays only while it holds up to mostRelayedRegions.
+const mostRelayedRegions = 24
+
 // floods reports whether a peer gets every part.
 func (r *round) floods(t *tie) bool {
 	if r.relaysTo(t) && t.up != mate || r.relays && t.relaysBelow() {
@@ -46,6 +49,10 @@ func (r *round) stepRelay() {
 // A node whose links are all slow starts nothing, since nobody is behind it.
 func (r *round) mayRelay() bool {
 	if !r.lacksMany() || r.tree.mayBeNarrow() || r.link().Starved() {
+		return false
+	}
+	// A busy carrier looks slow to all its heads, and would flood each of them with whole zones that the fleet's total has.
+	if r.hasMajority && r.tree.isWide() && len(r.bag.piles) > mostRelayedRegions {
 		return false
 	}
 	abroad := func(t *tie) bool { return t.ID.Region != r.h.Self.ID.Region }
