@@ -46,6 +46,18 @@ A breakdown of 400 sites in 64 zones takes a reader 0.46 s at the median, agains
 **CPU.** The simulator charges by the datagram, so the root was profiled apart. At 2,000 sites it took 2.7 s an epoch on a shared core. A third of that listed every known roll for each message that came, and a sixth looked through all piles in each step.
 Those passes are gone, and an offer's piles and reports are inserted together. `BenchmarkRootOfManyRegions` has the rest.
 
+## On busy hosts
+
+With 30,000 nodes in 10,000 sites the root sent 0.84 MB in a calm epoch, of which 0.55 were the roster's lines. In the busy epochs it got 7,000 to 9,700 plain parts beside the sums, and sent up to 0.96 MB of rolls to peers that asked. These three changes followed. They have not been run at that size.
+
+| Change | Fleet | Before | After |
+| --- | --- | --- | --- |
+| A revision has only the lines that the peer has not had. Each further report had made the root send its deputy all. | 2,000 in 1,000, `--cost 250us`, seeds 21 and 22: the root's lines in six epochs | 34 to 90 KB | 25 to 45 KB, and once 104 |
+| A carrier offers a bridge its sum, and one that asks is confirmed again. The two were measured together. | 1,500 in 600, in four zones of 150, `--cost 200us`, seeds 31 to 33: the busiest | 1.46, 1.61, 1.36 MB | 1.19, 1.28, 1.24 MB |
+| A node that has a majority's total and over 24 regions does not relay. In a cut, busy carriers looked slow to their heads, and flooded them. | 2,000 in 1,000, `--cost 250us`, seed 21: mean and busiest of the last epoch | 76 KB; 3.2 MB | 21 KB; 0.41 MB |
+
+All of these use `--engine always-sums`. With 150 sites to a zone the busiest node is a carrier, which sends each version to some 300 heads.
+
 ## What failed, and wrong guesses
 
 - **The first sums cost 0.3 s** (700 in 400: 1.05 s against 0.70). The root can use only one of two sums that overlap, and every first total lacked somebody.
@@ -60,5 +72,6 @@ Those passes are gone, and an offer's piles and reports are inserted together. `
 
 - A breakdown needs up to 65 records, so crashes take it sooner. If a carrier's whole site fails in the second after its sum, that epoch has none.
 - A carrier cannot tell whether the root took its sum or its twin's, so both are kept.
+- Each version costs the root a census of all sites. With 10,000 that took 150 to 180 ms of CPU on a loaded machine, which the simulator does not charge.
 - Stripes have no sums. Their roots still get every site's part.
 - The root still gets about 60 bytes of each site twice, for its name, roll and report. Writing an offer against the last epoch's would remove most of that.

@@ -1,11 +1,14 @@
 package rollcall
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
 )
 
@@ -61,5 +64,26 @@ func TestAResetIsAskedForOnceThoughMoreNewsFollows(t *testing.T) {
 				t.Errorf("%d messages asked for it", len(resets))
 			}
 		})
+	}
+}
+
+func TestACarrierThatHasTheFleetsTotalFloodsNoHead(t *testing.T) {
+	p, head := settled(t, 20, 2*time.Second).stranger()
+	r := p.headline()
+	for i := range 2 * total.AllListed {
+		p.h.Contacts.Heard(link.Peer{ID: ident.Of(fmt.Sprint("site", i), "edge"), Addr: head.Addr})
+	}
+	head.down, head.heard.flags, r.rank.counted = lead, flagRelay, 15
+	if !r.tree.isWide() || !r.mayRelay() {
+		t.Fatal("a node that holds few regions of a wide fleet does not relay")
+	}
+	for region := range uint32(mostRelayedRegions) {
+		r.bag.pile(region)
+	}
+	if r.mayRelay() {
+		t.Error("it relays a zone")
+	}
+	if r.hasMajority = false; !r.mayRelay() {
+		t.Error("a minority's carrier does not relay")
 	}
 }
