@@ -48,7 +48,7 @@ Those passes are gone, and an offer's piles and reports are inserted together. `
 
 ## On busy hosts
 
-With 30,000 nodes in 10,000 sites the root sent 0.84 MB in a calm epoch, of which 0.55 were the roster's lines. In the busy epochs it got 7,000 to 9,700 plain parts beside the sums, and sent up to 0.96 MB of rolls to peers that asked. These three changes followed. They have not been run at that size.
+With 30,000 nodes in 10,000 sites the root sent 0.84 MB in a calm epoch, of which 0.55 were the roster's lines. In the busy epochs it got 7,000 to 9,700 plain parts beside the sums, and sent up to 0.96 MB of rolls to peers that asked. These three changes followed.
 
 | Change | Fleet | Before | After |
 | --- | --- | --- | --- |
@@ -56,7 +56,10 @@ With 30,000 nodes in 10,000 sites the root sent 0.84 MB in a calm epoch, of whic
 | A carrier offers a bridge its sum, and one that asks is confirmed again. The two were measured together. | 1,500 in 600, in four zones of 150, `--cost 200us`, seeds 31 to 33: the busiest | 1.46, 1.61, 1.36 MB | 1.19, 1.28, 1.24 MB |
 | A node that has a majority's total and over 24 regions does not relay. In a cut, busy carriers looked slow to their heads, and flooded them. | 2,000 in 1,000, `--cost 250us`, seed 21: mean and busiest of the last epoch | 76 KB; 3.2 MB | 21 KB; 0.41 MB |
 
-All of these use `--engine always-sums`. With 150 sites to a zone the busiest node is a carrier, which sends each version to some 300 heads.
+With all three, the same 30,000 took 2.6 and 3.1 s, both epochs were whole, and the busiest node sent 1.9 MB. The root sent 0.53 MB in the calm epoch, without envelopes, and still got 5,600 to 8,500 plain parts in the busy ones.
+With `--areas` they took 1.3 and 9.3 s, and the busiest sent 7.9 MB. The root then had over 600 peers, and the fleet expected 30,098 nodes from its first answer on. **So 1 MB and 1.2 s are missed on busy hosts.**
+
+The table's runs use `--engine always-sums`. With 150 sites to a zone the busiest node is a carrier, which sends each version to some 300 heads.
 
 ## What failed, and wrong guesses
 
