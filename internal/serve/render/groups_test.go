@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"peerstat/api"
 	"peerstat/internal/base/ident"
@@ -49,7 +50,9 @@ func ask(t *testing.T, r reading, parameters string) api.Answer {
 	q, err := query.Parse(parameters, "min_coverage")
 	testtool.Must(t, err)
 	q.SetQuantiles([]float64{0.5})
-	a, _, err := build(t.Context(), r, q)
+	var a api.Answer
+	// The clock stands still meanwhile, so that a busy machine does not use up matchLimit.
+	synctest.Test(t, func(t *testing.T) { a, _, err = build(t.Context(), r, q) })
 	testtool.Must(t, err)
 	return a
 }
