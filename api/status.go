@@ -35,6 +35,8 @@ type Status struct {
 	// Rows is the node's share of the settled view. RowsUntaken are those of its own that no other node is known to have yet.
 	Rows        int `json:"rows"`
 	RowsUntaken int `json:"rows_untaken"`
+	// HistoryReachSeconds is about how far back the node has room for its share, at the last hour's pace. It is absent if it keeps none of that hour.
+	HistoryReachSeconds float64 `json:"history_reach_seconds,omitzero"`
 	// Loss is the share of round trips that fail.
 	Loss float64 `json:"loss"`
 	// ClockOffsetSeconds is how far this node's clock is ahead of its peers'.

@@ -46,7 +46,7 @@ func (a *Agent) Status() api.Status {
 		} else {
 			s.Host = addr.Host().String()
 		}
-		s.Rows, s.RowsUntaken = n.Rows.Rows, n.Rows.Untaken
+		s.Rows, s.RowsUntaken, s.HistoryReachSeconds = n.Rows.Rows, n.Rows.Untaken, n.Rows.Reach.Seconds()
 		s.Contacts, s.ContactsDown, s.Loss, s.ClockOffsetSeconds = n.Contacts, n.ContactsDown, n.Loss, n.ClockOffset.Seconds()
 		for _, p := range n.Problems {
 			s.Problems = append(s.Problems, api.Problem{Code: p.Code, Message: p.Message})

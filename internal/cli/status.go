@@ -61,7 +61,11 @@ func showStatus(s *screen, status api.Status) {
 	s.row("Address", fmt.Sprintf("%s, bound to %s", cmp.Or(status.Advertise, "none that peers reach, so a guest of "+status.Host), status.Bind))
 	s.row("Seeds", cmp.Or(strings.Join(status.Seeds, ", "), "none"))
 	s.row("Contacts", fmt.Sprintf("%s up, %s down; %s of round trips fail", whole(status.Contacts), whole(status.ContactsDown), share(status.Loss)))
-	s.row("History", fmt.Sprintf("%s held; %s of its own not yet on another node", countOf(uint64(status.Rows), "row"), whole(status.RowsUntaken)))
+	history := fmt.Sprintf("%s held; %s of its own not yet on another node", countOf(uint64(status.Rows), "row"), whole(status.RowsUntaken))
+	if reach := status.HistoryReachSeconds; reach > 0 {
+		history += fmt.Sprintf("; room for about %.3g days", reach/86400)
+	}
+	s.row("History", history)
 	s.row("Keys", strings.Join(status.Keys, ", "))
 	s.row("Sent", countOf(traffic.SentDatagrams, "datagram")+", "+countOf(traffic.SentBytes, "byte"))
 	s.row("Received", countOf(traffic.ReceivedDatagrams, "datagram")+", "+countOf(traffic.ReceivedBytes, "byte"))

@@ -257,11 +257,13 @@ type Status struct {
 	Failed uint64
 	// Evicted counts those that were dropped for room.
 	Evicted uint64
+	// Reach is Service.Reach.
+	Reach time.Duration
 }
 
 // Status counts the node's rows.
 func (s *Service) Status() Status {
-	status := Status{Failed: s.expiry.failed, Evicted: s.room.evicted}
+	status := Status{Failed: s.expiry.failed, Evicted: s.room.evicted, Reach: s.Reach()}
 	for _, sh := range s.shelves {
 		status.Rows, status.Memory = status.Rows+len(sh.rows), status.Memory+sh.memory()
 		for i := range sh.rows {
