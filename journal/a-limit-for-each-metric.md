@@ -16,7 +16,7 @@ It had taken the same share from every slice.
 | Raise the limits only for named metrics | The default would still fail a CDN. Not built. |
 | Prune 20,000 sketches into 8 MB | A row of them with 600 readings each took 15.7 MB. Messages now hold 32. A read's result of several rows stays within 8. |
 
-All 20,000 customers and 2,000 routes are now exact in every window. Six agents with 249,746 series and 20,000 routes were killed twice and cut for 65 s, and every customer and route matched the ledger.
+All 20,000 customers and 2,000 routes are now exact in every window. Six agents with 249,746 series and 20,000 routes were killed twice and cut for 65 s, and every customer and route matched the ledger. So did 207,248 series across an upgrade from ac96335f, node by node.
 
 ### What a flood costs
 
@@ -31,6 +31,8 @@ Until it passes its limit, a flood is a lawful metric. `TestWindowsOverNewSeries
 | A node's minute keeps fewer series if epochs are short | 98 and 106 |
 
 I had expected the keepers' sums to be the cause. It was a node's own minute, which it encodes and sends again in every epoch: 2.5 MB a second to each keeper. Sending that less often would leave confirmed writes on one disk for longer, so the limit shrinks with the epoch instead.
+
+A count of series also misjudges the work. One write of 100,000 series with 16 labels no longer folded, and its stripe missed an epoch of 1 s, with a small metric in it. So a node keeps 150,000 labels for each second of an epoch. With 250,000 the stripe still missed one run in twelve, on two cores.
 
 ## Metrics that never fold
 
@@ -62,8 +64,11 @@ These are of the real day with `--billed`, `--cost 100us --batch` and two epochs
 | 300; 250,000 | 4.3 s | 0.96 s | 4.0 MB; 2.4 |
 | 200; a million, in four counters | 11.2 s | 1.86 s | 6.1 MB; 2.0 |
 | 2,000; 250,000, with no limit on a region | 8.3 s | 2.67 s | 9.3 MB; 3.4 |
+| The same, with that limit | 8.5 s | 2.67 s | 9.3 MB; 3.4 |
+| 400; 20,000 routes, with the old limits | 5.1 s | 1.19 s | 2.7 MB; 6.8 |
+| The same, which still folds in the live answer | 4.9 s | 2.87 s | 4.9 MB; 7.2 |
 
-10,000 nodes had simulated 30 s when their five minutes ran out. At 2,000 the root's link overflowed, and delayed the headline. So a region now sends at most its share of eight full metrics, and never less than the old limit.
+10,000 nodes had simulated 30 s when their five minutes ran out. At 2,000 the root's link overflowed, and delayed the headline. So a region now sends at most its share of eight full metrics, and never less than the old limit. That bounds larger fleets, but gains nothing at 2,000. Wide metrics can delay the headline more than they did.
 
 I worked out two ways to shard, and neither reaches the aim.
 
@@ -82,3 +87,4 @@ Under either, a minute's row of 2 MB still goes to five keepers. The better next
 Rows are 70% of the traffic, mostly a node's minute so far. The profile is flat: collecting garbage takes a fifth, taking writes a sixth, and the node's own row an eighth. Halving any of them needs keepers that add an epoch to a row.
 
 With 20,000 routes, three settled minutes by route took 4.8 s. Every read by route up to the present failed after 15 s, and so did later reads of all kinds while those crowded the four cores.
+A window merged all its sketches again for each epoch. In batches of four, 16 epochs take 1.9 s of CPU and not 5.7.

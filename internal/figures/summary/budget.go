@@ -16,10 +16,16 @@ type demand struct {
 	// offends is set if the metric has folded before, or has over maxMetricLabels.
 	offends     bool
 	established bool
+	// labels counts those of all its series, where they have a budget.
+	labels int
 }
 
 // budgets are how many series one metric of a kind keeps exact, and how many the metrics that do not fit share.
-type budgets struct{ exact, folded int }
+type budgets struct {
+	exact, folded int
+	// labels, if not zero, is how many the series of all the metrics that stay exact may have.
+	labels int
+}
 
 // fullMetrics is how many metrics of a kind may be at their limit at once. It bounds memory.
 const fullMetrics = 4
@@ -44,10 +50,10 @@ func allot(demands []demand, b budgets) (cut []demand) {
 		return cmp.Or(oneIf(b.established)-oneIf(a.established), a.extra-b.extra)
 	})
 	var rest []demand
-	room, budget := fullMetrics*b.exact, b.folded
+	room, labels, budget := fullMetrics*b.exact, b.labels, b.folded
 	for _, d := range demands {
-		if !d.offends && d.extra <= min(b.exact, room) {
-			room -= d.extra
+		if !d.offends && d.extra <= min(b.exact, room) && (b.labels == 0 || d.labels <= labels) {
+			room, labels = room-d.extra, labels-d.labels
 		} else {
 			rest = append(rest, d)
 		}
@@ -68,7 +74,7 @@ func (s *Summary) fold(budget func(Kind) budgets, p plan) {
 	var demands [knownKinds][]demand
 	for i := range s.Metrics {
 		if m := &s.Metrics[i]; m.Series != nil && !m.neverFolds {
-			demands[m.Kind] = append(demands[m.Kind], demand{i, m.cost() - 1, m.folds != nil || m.labelBytes() > maxMetricLabels, m.established})
+			demands[m.Kind] = append(demands[m.Kind], demand{i, m.cost() - 1, m.folds != nil || m.labelBytes() > maxMetricLabels, m.established, 0})
 		}
 	}
 	for kind := range knownKinds {

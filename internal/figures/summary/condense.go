@@ -26,7 +26,7 @@ func (r *Roster) Snapshot() *Roster {
 	if r.Fleet != nil {
 		fleet = r.Fleet()
 	}
-	return &Roster{Fleet: func() Names { return fleet }, entries: slices.Clone(r.entries)}
+	return &Roster{Fleet: func() Names { return fleet }, Epoch: r.Epoch, entries: slices.Clone(r.entries)}
 }
 
 // Condense folds batches as a node with this roster would if it took nothing else, and needs no lock on

@@ -106,6 +106,23 @@ func TestASmallRegionAndAShortEpochKeepTheirShareOfTheLimit(t *testing.T) {
 	}
 }
 
+func TestANodeKeepsOnlyAsManyLabelsAsItsEpochHasTimeFor(t *testing.T) {
+	batches := keysOf(t, "narrow", 0, 15_000)
+	for i := range 20_000 {
+		var flat []string
+		for label := range 15 {
+			flat = append(flat, fmt.Sprint("l", label), fmt.Sprint(i%(1+2000*label)))
+		}
+		batches = append(batches, count(labels(t, flat...), "wide", 1))
+	}
+	for length, folds := range map[time.Duration]bool{time.Second: true, 3 * time.Second: false} {
+		s := nodeAt(t, 0, epoch, &summary.Roster{Epoch: length}, batches...)
+		if wide := s.Metric(summary.Counter, "wide"); isFolded(wide) != folds || wide.Total().Int64() != 20_000 || isFolded(s.Metric(summary.Counter, "narrow")) {
+			t.Errorf("an epoch of %v keeps %d series", length, len(wide.Series))
+		}
+	}
+}
+
 func TestTheLimitsHoldAtTheirFullSize(t *testing.T) {
 	testtool.Long(t)
 	const customers, routes, nodes = 250_000, 20_000, 4

@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 )
@@ -25,9 +26,15 @@ type Readings struct {
 	marks map[Key][]uint64
 	// fleet is the Roster's Fleet, from when it was first needed.
 	fleet *Names
+	// mostLabels is what the Roster's Epoch allows, or zero for any number.
+	mostLabels int
 }
 
 const maxDoubted = 1 << 12
+
+// labelsPerSecond bounds the labels of a node's exact series of one kind, counted series by series, for each second of an epoch.
+// Each is encoded and decoded several times after the close, and more would cost their stripe's other metrics the live answer.
+const labelsPerSecond = 150_000
 
 // usage is what one kind's metrics take of the node's limits.
 type usage struct {
@@ -52,6 +59,9 @@ func (s *step) optional() bool { return s.batch.BestEffort || s.effect != adds &
 // *RefusedError, or wraps ErrLabel. A refusal for want of room shows in the summary.
 // Add does not change a batch, and keeps nothing of it but its labels.
 func (r *Readings) Add(batches ...*Batch) error {
+	if r.Roster != nil {
+		r.mostLabels = int(r.Roster.Epoch.Seconds() * labelsPerSecond)
+	}
 	var room [8]step
 	steps, prepared := room[:0], 0
 	for _, b := range batches {
@@ -207,6 +217,9 @@ func (r *Readings) flagRefused(steps []step) {
 // since a later write replaces an earlier one.
 const maxGaugeSeries = 1 << 16
 
+// usualLabels is about the most that a series has. Fewer series than the budget for labels allows of those are not looked at before the close.
+const usualLabels = 16
+
 // maxFoldGap is the most series that come between two folds, so that a flood's tables stay small.
 const maxFoldGap = 5000
 
@@ -215,7 +228,7 @@ const maxFoldGap = 5000
 func (r *Readings) keepWithinBudget(kind Kind) {
 	u := &r.kinds[kind]
 	switch {
-	case kind != Gauge && u.extra > max(cmp.Or(u.foldAbove, kind.nodeSeries().exact), 2*kind.nodeSeries().folded):
+	case kind != Gauge && u.extra > max(cmp.Or(u.foldAbove, min(kind.nodeSeries().exact, cmp.Or(r.mostLabels/usualLabels, math.MaxInt))), 2*kind.nodeSeries().folded):
 		r.fold(kind)
 	case kind == Gauge:
 		for u.extra > maxGaugeSeries {
@@ -240,11 +253,12 @@ func (r *Readings) fold(kind Kind) {
 	demands := make([]demand, 0, len(tallies))
 	for i, t := range tallies {
 		if !t.neverFolds {
-			demands = append(demands, demand{i, t.extra(), t.folds != nil, t.established})
+			demands = append(demands, demand{i, t.extra(), t.folds != nil, t.established, t.labels})
 		}
 	}
-	u := &r.kinds[kind]
-	for _, d := range allot(demands, kind.nodeSeries()) {
+	u, b := &r.kinds[kind], kind.nodeSeries()
+	b.labels = r.mostLabels
+	for _, d := range allot(demands, b) {
 		t := tallies[d.metric]
 		u.extra -= t.extra()
 		t.fold(1+d.extra, &u.sieves)

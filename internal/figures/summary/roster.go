@@ -3,6 +3,7 @@ package summary
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // Roster is the metrics that are established on one node: those that it has reported
@@ -11,6 +12,8 @@ import (
 type Roster struct {
 	// Fleet returns the names of the last answer, which also always find room. It may be nil.
 	Fleet func() Names
+	// Epoch, if not zero, is the length of one. It bounds how many labels the node keeps exact.
+	Epoch time.Duration
 
 	entries []rosterEntry // sorted by key
 }

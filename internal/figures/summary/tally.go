@@ -15,11 +15,12 @@ type tally struct {
 	givenUp bool
 	amount  uint64 // of all cells
 
-	cells []cell
-	index map[Labels]int // of cells, once they are too many to search
-	cost  int            // of cells
-	folds []fold
-	sieve *sieve // nil for most
+	cells  []cell
+	index  map[Labels]int // of cells, once they are too many to search
+	cost   int            // of cells
+	labels int            // likewise
+	folds  []fold
+	sieve  *sieve // nil for most
 	// ages is nil unless the metric is late growth.
 	ages *Ages
 }
@@ -115,7 +116,7 @@ func (t *tally) place(labels Labels) int {
 	if t.index != nil {
 		t.index[labels] = len(t.cells)
 	}
-	t.cells, t.cost = append(t.cells, cell{labels: labels}), t.cost+labels.cost()
+	t.cells, t.cost, t.labels = append(t.cells, cell{labels: labels}), t.cost+labels.cost(), t.labels+labels.count()
 	return len(t.cells) - 1
 }
 
@@ -138,7 +139,7 @@ func (t *tally) fold(room int, sieves *int) {
 	}
 	t.folded = true
 
-	t.cells, t.cost = t.cells[:0], 0
+	t.cells, t.cost, t.labels = t.cells[:0], 0, 0
 	if clear(t.index); len(old) > 4*(room+maxFoldGap) { // The tables will never be so large again.
 		t.cells, t.index = nil, nil
 	}
