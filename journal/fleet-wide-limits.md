@@ -72,3 +72,31 @@ The agent is held to 30 MB, so the few fields are read with `protowire`. The tes
 
 Through net/http one core made 39,000 to 43,000 decisions a second, against a target of 50,000. The gate was under 2% of a profile, the kernel 45%, and most of the rest net/http's work on each request.
 So `httpapi/decisions.go` takes over a connection that has asked for sixteen decisions in a row, and hands it back at anything else.
+[The manual](../docs/performance.md#rate-limits) has the figures, beside Gubernator's.
+
+## The live answer's wait
+
+These are p99 in seconds, for a million Zipf keys, against the same fleet with no limits (`peerstat-lab limits --faults zipf --control`).
+
+| Fleet | Without | With |
+| --- | --- | --- |
+| 1,000 nodes, ordinary day | 0.293 | 0.293 |
+| 200, real day, three seeds | 3.16 to 3.20 | 3.16 to 3.20 |
+| 200, starved day, three seeds | 10.4 to 13.5 | 10.4 to 11.0 |
+| 200, queue day, six seeds | 0.65 to 1.03 | **0.74 to 1.69** |
+
+Behind the queue, messages with spare copies gave 0.96 to 1.96, so short ones now have none. Three other cures were worse. Holding reports back by the measured delay gave up to 3.2, and by a fixed 0.6 s up to 2.5. Leaving long messages' round trips out of the measured delay gave up to 3.5. Why is not known.
+
+## Accuracy
+
+[The manual](../docs/performance.md#rate-limits) has the table. The first run on real agents had calm minutes of 0.85 to 1.16, even for a key on one node. Its cores were also compiling, and the driver dated requests by when they were due.
+It now dates them as they leave, and counts the late ones. With none late, the same seed gave 0.97 to 1.04.
+
+With the real day's cuts, pauses and crashes on top, twelve nodes miss several goals: minutes of 0.64 to 1.33, and 30% denied of a compliant key in a cut site of two nodes.
+Part of that was a restart, which wiped a node's usual rates. A new process now reports its present ones, and the worst seed is 12%. The rest was not traced.
+
+## Found once it ran
+
+- Appends to the ledger went on into a file that a rewrite had replaced. Only a crash after a megabyte of changes showed it.
+- Held use was judged by the old quota after a reload had lowered it.
+- Where few nodes have limits, a new agent's random asks found no ledger. Peers now refer it towards the root.
