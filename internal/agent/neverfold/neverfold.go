@@ -23,7 +23,7 @@ const (
 	Span = 2 * day
 
 	day = 24 * time.Hour
-	// The history is read again after firstGap, and then ever more rarely, for series that other nodes took meanwhile.
+	// The history is read again after firstGap, for series that other nodes took meanwhile, and ever more rarely once it brings no more.
 	firstGap, lastGap = 10 * time.Second, time.Hour
 	// Each node delays that read by up to readSpread for every node of the fleet, since a few keepers serve them all.
 	readSpread = 20 * time.Millisecond
@@ -235,7 +235,7 @@ func (g *Guard) list(now time.Duration, key summary.Key, o *overflow) {
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if o.reading = false; listed != nil {
+		if o.reading = false; listed != nil && len(listed) == len(o.listed) {
 			o.gap = min(2*o.gap, lastGap)
 		}
 		if len(listed) >= len(o.listed) { // Inside a cut a read may find less.
@@ -261,7 +261,7 @@ func (g *Guard) refusal(first series, count int) *summary.RefusedError {
 	if g.metrics[first.key].listed == nil {
 		detail += "This node has yet to read which those are, and cannot take"
 	} else {
-		detail += "It takes only those, and not"
+		detail += "It takes only those that this node has found in the history so far, and not"
 	}
 	if detail += fmt.Sprintf(" %.200s", first.labels); count > 1 {
 		detail += fmt.Sprintf(" and %d more", count-1)

@@ -122,6 +122,21 @@ func TestAFullMetricTakesOnlyTheSeriesThatTheFleetHasHad(t *testing.T) {
 	}
 }
 
+func TestAHistoryThatStillGrowsIsSoonReadAgain(t *testing.T) {
+	f := newFleet(t, 2)
+	f.fill()
+	for late := 9 * limit; late < 9*limit+6; late++ {
+		testtool.Must(t, f.history.Add(f.batches(key.Name, late, late+1)...))
+		for range 3 {
+			_ = f.write(0, 5*limit, 6*limit) // It has the history read.
+			f.epoch()
+		}
+		if refusal := f.write(0, late, late+1); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+}
+
 func TestAWriteThatMaySkipNewSeriesKeepsTheRestAndIsFlagged(t *testing.T) {
 	f := newFleet(t, 1)
 	taken := f.fill()
