@@ -119,10 +119,7 @@ func decodeMemo(encoded []byte) (m memo, ok bool) {
 func (e *export) noteTotal(r *reading, verdict growth.Verdict) (owed bool) {
 	p, left := r.point, &e.inherited
 	last, known := left.bases[p.ID]
-	if delete(left.bases, p.ID); known && p.At < e.since && verdict == growth.Unbased {
-		left.bases[p.ID] = base{p.ID, p.At, p.Total} // The live path does not trust a base from before its start either.
-	}
-	if known {
+	if delete(left.bases, p.ID); known {
 		put(left.carriedOn, senderMetric{r.resource.sender.id, r.Key}, piece{from: last.at, to: p.At})
 		if left.steady[p.ID] {
 			put(left.carriedOn, senderMetric{sender: r.resource.sender.id}, piece{from: last.at, to: p.At})
@@ -130,6 +127,9 @@ func (e *export) noteTotal(r *reading, verdict growth.Verdict) (owed bool) {
 		delete(left.steady, p.ID)
 	} else {
 		last.at, known = e.lastWithout(r)
+	}
+	if p.At < e.since && (known && verdict == growth.Unbased || left.hasTotals && left.bases != nil && verdict == growth.Grew) {
+		left.bases[p.ID] = base{p.ID, p.At, p.Total} // The live path does not trust a base from before its start either.
 	}
 	buckets, rose := p.Buckets.Since(last.Buckets)
 	if owed = known && verdict == growth.Unbased && rose && p.Value > last.Value && p.At-last.at <= maxSpan; owed {
@@ -212,6 +212,8 @@ func (e entry) takeMemo() (encoded []byte) {
 type inheritance struct {
 	// bases are their running totals, until those series report again.
 	bases map[uint64]base
+	// hasTotals is set if the log had any, and is not known to lack later ones.
+	hasTotals bool
 	// steady has those of them that follow an earlier report, both taken under this process's choices.
 	steady map[uint64]bool
 	// carriedOn has the span from a base to its series' next report. With no key it is that of any of the sender's steady ones.
@@ -271,6 +273,7 @@ func (r *Receiver) Recover(log Log) {
 			}
 		}
 	}
+	r.inherited.hasTotals = len(r.inherited.bases) > 0 && !log.LostWrites()
 }
 
 // checkInherited reports whether the totals of earlier processes may be used. It forgets them if they prove out of date.
@@ -284,6 +287,7 @@ func (r *Receiver) checkInherited() bool {
 	if left.isUnchecked = !known; behind {
 		clear(r.owed)
 		clear(left.bases)
+		left.hasTotals = false
 		clear(r.senders)
 		clear(r.origins)
 		r.since, r.table, r.size, r.resumed = left.recovered, growth.NewTable(tableRoom), 0, false

@@ -344,3 +344,42 @@ func TestAMemoHoldsAHistogramOfAnyWidth(t *testing.T) {
 		t.Errorf("the memo has %d totals, and can be read: %v", len(m.bases), ok)
 	}
 }
+
+// A second series begins while the agent is down. All the reports of that time then come at once, or all but some.
+func TestABacklogCountsOnceAfterACrash(t *testing.T) {
+	for _, backlog := range [][]int{{48, 58, 68, 78, 88, 98}, {48, 78, 88, 98}, {48, 68, 98}, {48, 58, 88, 98}} {
+		r := newRig()
+		log := &books{Sink: r.sink}
+		r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+		report := func(at int) {
+			points := []string{point(10, at, fmt.Sprint(`"asInt": `, at-10))}
+			if at > 40 {
+				points = append(points, point(10, at, fmt.Sprint(`"attributes": [{"key": "k", "value": {"intValue": 1}}], "asInt": `, at-40)))
+			}
+			r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, points...))))
+		}
+		for at := 18; at <= 38; at += 10 {
+			r.close()
+			report(at)
+		}
+		r.close()
+		note := <-r.notes
+		r.clock += 6 * epochLength
+		r.Receiver = newReceiver(r.cfg, log, r.sink.now)
+		r.Recall(note)
+		r.Recover(log)
+		for _, at := range backlog {
+			report(at)
+		}
+		for at := 108; at <= 128; at += 10 {
+			r.close()
+			report(at)
+		}
+		for range 20 {
+			r.close()
+		}
+		if want := uint64(118 + 88); log.n != want {
+			t.Errorf("after the reports %v: %d of %d", backlog, log.n, want)
+		}
+	}
+}

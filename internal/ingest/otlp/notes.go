@@ -180,7 +180,11 @@ func (e entry) meet(from *sender) {
 
 // mayHaveBeenCounted reports whether growth spans reports that an earlier process may have taken. Its base is then a stale retry.
 func (e entry) mayHaveBeenCounted(from *sender, step growth.Step, p growth.Point) bool {
-	return from.notedInterval > 0 && step.From != 0 && step.From < e.since && growth.Slow(p.At-step.From, from.notedInterval)
+	usual := from.notedInterval
+	if !e.inherited.hasTotals { // Nothing says how far that process got, so any report of a backlog may be a retry.
+		usual = min(usual, e.now-step.Seen)
+	}
+	return from.notedInterval > 0 && step.From != 0 && step.From < e.since && growth.Slow(p.At-step.From, usual)
 }
 
 // expect flags the metrics of the services that have not all reported yet, and adds those to the fed.
