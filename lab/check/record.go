@@ -68,7 +68,7 @@ type Process struct {
 	Audits  []*Audit
 	// Erased are the rows that were on no other disk, alone or in a sum of their region, when its own was emptied. Only the simulator sees them.
 	Erased []Row
-	// Taken are the rows of single minutes that it has stored, in a scenario in which nodes age out. Only the simulator sees them.
+	// Taken are the rows of single minutes that it has stored and its crash has not undone, in a scenario in which nodes age out. Only the simulator sees them.
 	Taken []Row
 	// Heard has, by epoch, the machines whose processes it has heard directly while those had had no converged answer. Only the simulator sees that.
 	Heard map[int64][]int32

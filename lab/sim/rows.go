@@ -23,6 +23,8 @@ type rowFiles struct {
 
 type replacedRow struct {
 	syncedBy time.Duration
+	// taken is how many rows the process had Taken before the change.
+	taken int
 	settle.Row
 }
 
@@ -76,7 +78,7 @@ func (f *rowFiles) note(key settle.Key) {
 	for i := len(f.unsynced) - 1; i >= 0 && f.unsynced[i].syncedBy > by; i-- {
 		f.unsynced[i].syncedBy = by
 	}
-	f.unsynced = append(f.unsynced, replacedRow{by, was})
+	f.unsynced = append(f.unsynced, replacedRow{by, len(f.machine.life.Taken), was})
 }
 
 // sync forgets the changes that have reached the disk.
@@ -119,9 +121,13 @@ func (m *machine) openRows() settle.Store {
 
 // closeRows syncs the rows at a clean stop, and otherwise drops the changes that were not.
 func (m *machine) closeRows() {
-	if m.life.Killed {
-		m.rows = m.rows.onDisk()
-	} else if m.rows != nil {
-		m.rows.unsynced = nil
+	switch f := m.rows; {
+	case f == nil:
+	case m.life.Killed:
+		if m.rows = f.onDisk(); len(f.unsynced) > 0 {
+			m.life.Taken = m.life.Taken[:f.unsynced[0].taken]
+		}
+	default:
+		f.unsynced = nil
 	}
 }
