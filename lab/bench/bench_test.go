@@ -41,6 +41,13 @@ func TestSettlingSchedulesInWhichNodesAgeOut(t *testing.T) {
 	wantSound(t, scenario.SettlingAgeing, "--mode settling-ageing ", 1, 12)
 }
 
+// In the first, a crash undoes the only copy of a row. In the second, an ephemeral node is back on a full disk.
+func TestSettlingSchedulesThatOnceFailed(t *testing.T) {
+	testtool.Long(t)
+	wantSound(t, scenario.SettlingAgeing, "--mode settling-ageing ", 179726084, 1)
+	wantSound(t, scenario.SettlingAgeing, "--mode settling-ageing ", 179725936, 1)
+}
+
 func TestSettlingSchedulesWithReadsOfSomeLabels(t *testing.T) {
 	testtool.Long(t)
 	wantSound(t, scenario.SettlingLabels, "--mode settling-labels ", 1, 4)

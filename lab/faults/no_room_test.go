@@ -122,6 +122,21 @@ func TestNothingIsOwedAfterAPowerCutOnAFullDisk(t *testing.T) {
 	}
 }
 
+// The log loses its table of feeders, as it does when the disk has no room for a newer one.
+func TestAnEphemeralNodeThatIsBackOnItsFullDiskIsNotWrittenOff(t *testing.T) {
+	t.Parallel()
+	w := startEphemeral(t, inRegions(t, ordinary, 3, 3), 2*time.Minute)
+	w.settle()
+	w.Disk(4).Fail(syscall.ENOSPC)
+	w.writeFor(time.Minute)
+	w.CutPower(4)
+	w.Disk(4).Fail(nil)
+	testtool.Must(t, w.Disk(4).Dir("log").Remove("feeders.snapshot"))
+	w.writeFor(2 * w.s.Epoch)
+	w.Start(4, scenario.SameDisk)
+	w.expectWrittenOff(w.writeFor(5*time.Minute)-2*time.Minute, 5*time.Minute, 0, 1)
+}
+
 // The other process is cut off, and the full disk cannot save that it is awaited.
 func TestANamesakeIsStillAwaitedAfterARestartOnAFullDisk(t *testing.T) {
 	t.Parallel()

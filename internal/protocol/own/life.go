@@ -76,12 +76,19 @@ func (b *Book) saveLife() {
 	b.log.Note(lifeNote, binary.BigEndian.AppendUint64(note, uint64(l.until)))
 }
 
+// hasLogOf reports whether a process was the folder's, though the log has since lost its table and so has another disk's number.
+func (b *Book) hasLogOf(t body.Tenure) bool {
+	n := &b.namesakes
+	return !b.feeders.sound && n.isTold && n.lived.had(t.Disk, max(t.Last, n.ran))
+}
+
 // makeUpFor is for one of the folder's processes, whose full disk has cost the log its table. Of the epochs that neither the log
 // nor the keepers have, nothing more can come. A process that followed it may have ended before it could say so.
-func (b *Book) makeUpFor(t body.Tenure, isLast bool) {
+// It reports whether it has made up for them now.
+func (b *Book) makeUpFor(t body.Tenure, isLast bool) bool {
 	n, first, last := &b.namesakes, max(t.Last, b.check.logEnd)+1, b.check.firstEpoch-1
-	if n.others != nil || !b.host.Names.Knows(b.open-1) || slices.Contains(n.takenOver, t.Disk) {
-		return
+	if len(n.others) > 0 || !b.host.Names.Knows(b.open-1) || slices.Contains(n.takenOver, t.Disk) {
+		return false
 	}
 	if n.takenOver = append(n.takenOver, t.Disk); isLast {
 		b.makeUp(first, last)
@@ -89,6 +96,7 @@ func (b *Book) makeUpFor(t body.Tenure, isLast bool) {
 		b.attendance.uncovered = earliest(b.attendance.uncovered, first)
 		b.coverOwnID(first, last)
 	}
+	return true
 }
 
 // covers reports whether a process that was seen in some epoch is taken for one of the folder's.

@@ -35,7 +35,7 @@ type namesakes struct {
 	// own is this process's tenure, and others are the disks whose latest process has not been seen to end.
 	own    body.Tenure
 	others []namesake
-	// givenUp are the disks that it has written off, each after its last.
+	// givenUp are the disks that it has written off, or made up for instead, each after its last.
 	givenUp []namesake
 	// takenOver are the disks on which it has carried on another's claims, or made up for its log's.
 	takenOver []uint32
@@ -289,16 +289,22 @@ func (b *Book) review(rows []settle.Row) {
 		if t.Disk == 0 || t.Disk == n.own.Disk || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Disk == t.Disk }) {
 			continue
 		}
+		// An ephemeral process whose log this one has is not written off. It is awaited until the roster shows that none ran after it.
+		isBack := t.Ephemeral && !t.Ended && t.Last > ended && len(later) == 0 && b.hasLogOf(t) && !n.hasGivenUp(t.Disk, t.Last)
 		switch b.coverAround(t); {
 		case isGivenUp(bodies, t):
 			b.waive(t.Disk, t.Last)
+		case isBack && !b.host.Names.Knows(b.open-1):
+			b.await(t.Disk, t.Last, true)
 		case t.Ended || n.lived.had(t.Disk, t.Last) || t.Seat != 0 && (t.Seat == n.own.Seat || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Seat == t.Seat })):
 			b.waive(t.Disk, t.Last)
 			switch {
 			case t.Ended || t.Last <= ended:
+			case isBack && b.makeUpFor(t, true):
+				n.givenUp = append(n.givenUp, namesake{disk: t.Disk, last: n.lived.until + unsavedEpochs})
 			case t.Ephemeral && !n.hasGivenUp(t.Disk, t.Last): // What it had not delivered has gone with it.
 				b.giveUp(t.Disk, t.Last, t.Last)
-			case !t.Ephemeral && !b.feeders.sound && n.isTold && n.lived.had(t.Disk, max(t.Last, n.ran)) && n.lived.hadAll(later):
+			case !t.Ephemeral && b.hasLogOf(t) && n.lived.hadAll(later):
 				b.makeUpFor(t, len(later) == 0)
 			case !t.Ephemeral && len(later) == 0:
 				b.disownEpochsAfter(t)
