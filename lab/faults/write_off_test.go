@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -309,4 +310,23 @@ func (w *writers) isAwaited(machine int) (is bool) {
 		is = r.Awaited
 	})
 	return is
+}
+
+func TestANodeThatLeftJustBeforeAllCrashedIsNotWrittenOff(t *testing.T) {
+	known.Bug(t, "A node that has left can count as written off", `has 1 written off; want 0`, func(t *testing.T) {
+		w := startEphemeral(t, inRegions(t, ordinary, 4, 3), 30*time.Second)
+		w.settle()
+		w.writeFor(time.Minute)
+		others := []int{0, 1, 3, 4, 5, 6}
+		w.ending(2, w.Leave)
+		w.writeFor(w.s.Epoch)
+		for _, m := range others {
+			w.Kill(m)
+		}
+		w.until(w.Now() + 2*time.Minute)
+		for _, m := range others {
+			w.Start(m, scenario.SameDisk)
+		}
+		w.expectWrittenOff(w.writeFor(5*time.Minute)-2*time.Minute, 7*time.Minute, 0, 0)
+	})
 }
