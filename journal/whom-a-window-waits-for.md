@@ -67,5 +67,12 @@ It did not delete more than it added. Without tests, the rule took out 544 lines
   | 337448285, 792720436 | A few epochs stay owed by a crashed node, which they name. |
 
   The hour of 100 ephemeral nodes still had every minute final, the slowest 20 min 13 s after its end.
-- `written_off` is also one too high in seeds 179726084 and 770033 of `settling-ageing`, after a mass crash, which is not traced. In 179725936 an ephemeral node loses power on a full disk, which has cost its log the index. Its next process takes the disk for a new one, and writes its predecessor off.
+- Those four, and three later seeds with a `written_off` that the checker refused, had three causes:
+
+  | Seeds | Cause | Outcome |
+  | --- | --- | --- |
+  | 179726084, 770033 | The write-off was right. A crashed node's last row had reached one keeper, which crashed before its sync. The simulator's record still had the row as kept. | A crash now takes such rows out of the record, so the checker demands the write-off. 364091572 and 364091552 pass too, and were not traced. |
+  | 179725936, 497784401 | An ephemeral node loses power on a full disk, which has cost its log the table. Its next process wrote its predecessor off. | It makes up for that one, as a lasting node does. Until the roster is up to date it awaits it, so a second restart meanwhile still ends in a write-off, and not in a lasting debt. |
+  | 141672651 | All nodes crash soon after one has left, and forget that. | Open, as `TestANodeThatLeftJustBeforeAllCrashedIsNotWrittenOff` shows. Its rows show the stop, but to read them first would delay every write-off. |
+
 - Each write-off has the tree add up about 40 minutes again. That was not measured in a large fleet, where some node always vanishes.

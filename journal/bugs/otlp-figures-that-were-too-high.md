@@ -81,9 +81,20 @@ The last 18,000 schedules had four failures, which all fail without these mends 
 | Seed | Read | What happened |
 | --- | --- | --- |
 | 83810 | 5,276 for 5,000, flagged | The clock stepped back by over two intervals, 7 s before the traffic moved to a new series. Not traced. |
-| 82585 | A total 11,500 too high, as late growth | The agent crashed with no log, just after a backlog that its note did not have yet. Two old reports were then retried. That is the limit of a retry whose first try cannot be known. |
-| 83746 | A total 19,000 short, flagged | The clock stepped back while the agent was away. A retry was then dated later than a higher total, and passed for a fall. |
-| 71516 | 9,423 for 10,000, with no flag | A sender exited in its second interval after a crash. Its short last report seems to have had a script's tolerance. |
+
+The other three are mended, and the test always runs them.
+
+| Seed | Read | Cause | Fix |
+| --- | --- | --- | --- |
+| 71516 | 9,423 for 10,000, with no flag | A sender exited in its second interval after a crash. It had shown only one span, so its short last report had a script's tolerance. | A span that equals the noted interval shows a timer. |
+| 82585 | A total 11,500 too high, as late growth | A gap of 50 s just before a crash with no log became the noted interval. The 40 s between two stale retries then passed for one report's. | With no log, totals that come faster than they were made are only a base, up to the agent's start. |
+| 83746 | A total 19,000 short, flagged | The clock stepped back while the agent was away. A retry was then dated later than a higher total, and passed for a fall. | A lower total that has waited for the agent, and was made before the higher one came, is a repeat. |
+
+The fix of 82585 has a cost. With no log, a true backlog from the time of the outage looks the same, so it is left out and flagged.
+
+That rule at first held with a log too, and passed every test. But a series that began during the outage then had its whole value owed at each report of the backlog: 346 for 206.
+`TestABacklogCountsOnceAfterACrash` was written to check that suspicion. It also showed two older faults, wherever the backlog has a gap: 242 and 146 for 206.
+Both came from a base that was kept only for the log's own series, and only until their first growth. Every total from before the start is now kept as one.
 
 ## A total that goes back and forth
 
