@@ -96,6 +96,8 @@ That rule at first held with a log too, and passed every test. But a series that
 `TestABacklogCountsOnceAfterACrash` was written to check that suspicion. It also showed two older faults, wherever the backlog has a gap: 242 and 146 for 206.
 Both came from a base that was kept only for the log's own series, and only until their first growth. Every total from before the start is now kept as one.
 
+Of 3,000 fresh schedules, 102378 has a flagged epoch of 11,812 for 10,000, with or without these mends. Its traffic moves to a new series during a clean restart, after a step of the clock. Not traced.
+
 ## A total that goes back and forth
 
 A total came as `route=a` and `route=b` in turn, and a window had 1,800 for 1,200. We took that for flagged, but only its first epochs were. All later ones read 400 for 200 with no flag.
