@@ -35,10 +35,10 @@ const zonedSites = 80
 var nearSites = span(total.MaxHubs, total.MaxHubs+4)
 
 // startZoned returns such a fleet once its carriers have settled, midway through epoch 3.
-func startZoned(t *testing.T, o scenario.Options, rootSize int, named bool) *zoned {
+func startZoned(t *testing.T, o scenario.Options, named bool) *zoned {
 	t.Helper()
 	testtool.Long(t)
-	sizes := slices.Concat([]int{rootSize}, slices.Repeat([]int{4}, total.MaxHubs-1), slices.Repeat([]int{2}, zonedSites-total.MaxHubs))
+	sizes := slices.Concat([]int{16}, slices.Repeat([]int{4}, total.MaxHubs-1), slices.Repeat([]int{2}, zonedSites-total.MaxHubs))
 	o.Day, o.Sites = scenario.Lossy, zonedSites
 	s := inRegions(t, o, sizes...)
 	for _, site := range append([]int{0}, nearSites...) {
@@ -88,28 +88,9 @@ func (f *zoned) wantCarriedIn(epoch int64, sites ...int) {
 	}
 }
 
-func TestALargeSiteOfTheRootCarriesEveryZone(t *testing.T) {
-	t.Parallel()
-	f := startZoned(t, scenario.Options{}, 40, false)
-	f.wantWhole(3, f.all)
-	f.wantCarriedIn(3, 0)
-	for _, m := range f.machinesIn(0) {
-		if offers := len(slices.DeleteFunc(f.traceOf(m, 3).Messages, func(o engine.Message) bool { return !o.Incoming })); offers > zonedSites {
-			t.Errorf("machine %d has taken %d offers", m, offers)
-		}
-	}
-	cut := f.machinesIn(0)
-	heal := f.Cut(scenario.Nodes(cut...))
-	next := f.At(f.Now())
-	f.want(next, without(f.all, cut...), len(f.all)-len(cut), len(f.all))
-	heal()
-	f.wantWhole(f.At(f.Now())+1, f.all)
-	f.check()
-}
-
 func TestLeadsCarryTheZonesAndAreReplaced(t *testing.T) {
 	each(t, map[string]time.Duration{"before the close": -50 * ms, "with their zones' parts": 120 * ms}, func(t *testing.T, at time.Duration) {
-		f := startZoned(t, scenario.Options{}, 16, true)
+		f := startZoned(t, scenario.Options{}, true)
 		f.until(f.Close(4) + at)
 		f.wantCarriedIn(3, nearSites...)
 		f.dead = f.machinesIn(nearSites[:2]...)
@@ -132,7 +113,7 @@ func TestLeadsCarryTheZonesAndAreReplaced(t *testing.T) {
 
 func TestBusyZonesOutliveTheRootsAreaAndAllTheirLeads(t *testing.T) {
 	t.Parallel()
-	f := startZoned(t, scenario.Options{CPU: scenario.CPU{Cost: 400 * time.Microsecond, Batch: true}}, 16, true)
+	f := startZoned(t, scenario.Options{CPU: scenario.CPU{Cost: 400 * time.Microsecond, Batch: true}}, true)
 	cut := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return !strings.HasPrefix(f.s.Regions[f.s.Nodes[m].Region], "near/") })
 	f.until(f.Close(4) - 100*ms)
 	f.wantCarriedIn(3, nearSites...)
@@ -148,7 +129,7 @@ func TestBusyZonesOutliveTheRootsAreaAndAllTheirLeads(t *testing.T) {
 func TestLeadsThatNameEachOtherLeaveNobodyOut(t *testing.T) {
 	t.Parallel()
 	const first, second, hasLeads = 20, 21, 1 << 9
-	f := startZoned(t, scenario.Options{}, 16, false)
+	f := startZoned(t, scenario.Options{}, false)
 	f.until(f.Open(4) + 3*time.Second)
 	for _, m := range without(f.all, f.machinesIn(span(0, total.MaxHubs)...)...) {
 		lead := first
@@ -169,7 +150,7 @@ func TestLeadsThatNameEachOtherLeaveNobodyOut(t *testing.T) {
 // The carriers give the root up and its deputy does not, as when a root is back from a pause. Only those next in line then have every zone.
 func TestTheDeputyOfABusyWideFleetMakesTheTotalThatTheRootCannot(t *testing.T) {
 	t.Parallel()
-	f := startZoned(t, scenario.Options{CPU: scenario.CPU{Cost: time.Millisecond, Batch: true}}, 16, false)
+	f := startZoned(t, scenario.Options{CPU: scenario.CPU{Cost: time.Millisecond, Batch: true}}, false)
 	f.until(f.Close(4) + 5*time.Second)
 	maker := f.traceOf(0, 4).Totals[0].Maker
 	root := slices.IndexFunc(f.all, func(m int) bool { return f.addressOf(m) == maker })

@@ -20,11 +20,11 @@ import (
 type route uint8
 
 const (
-	// nearRoot leads to carriers in the root's region, or in the zone's lead.
-	nearRoot route = iota
-	// viaZone leads to the zone's best nodes.
+	// viaLead goes to the heads of the zone's lead, which is near the root.
+	viaLead route = iota
+	// viaZone goes to the zone's best nodes.
 	viaZone
-	// direct leads to the best regions that the node knows.
+	// direct goes to the best regions that the node knows.
 	direct
 )
 
@@ -36,7 +36,6 @@ func (l *ladder) listAbroad() {
 	}
 	var better []drawn
 	self, draw, depth := l.h.Self.ID.Region, l.lot(), l.h.Roster.ZoneDepth()
-	roomy := l.roomyHubs()
 	for _, p := range l.known(l.h.Contacts.Far()) {
 		region := p.ID.Region
 		d := drawn{candidate{Peer: p, cluster: p.ID.Prefix(ident.RegionDepth), point: draw.Point(region), route: direct}, l.placeOf(region)}
@@ -44,11 +43,9 @@ func (l *ladder) listAbroad() {
 		case l.isWorseRegion(region):
 			continue
 		case l.isLead(region):
-			d.route = nearRoot
+			d.route = viaLead
 		case !l.isWide():
 			d.point = l.shape.GatewayPoint(draw, l.h.Roster.Sizes(), self, region)
-		case slices.Contains(roomy, region):
-			d.point, d.route = gatewayPoint(draw, region, roster.ZoneOf(self, depth)), nearRoot
 		case !isHub && depth > 0 && bits.LeadingZeros32(region^self) >= depth:
 			inZone := uint32(math.MaxUint32) >> depth
 			d.cluster = ident.ID{Region: self&^inZone | draw.RegionPoint()&inZone}.Prefix(ident.RegionDepth)
@@ -85,21 +82,6 @@ func (l *ladder) isWorseRegion(region uint32) bool {
 	return !l.isLead(region) && l.placeOf(region).Compare(l.placeOf(l.h.Self.ID.Region)) >= 0
 }
 
-// roomyHubs returns the hubs that can carry every zone of the headline, as far as no smaller hub is better.
-func (l *ladder) roomyHubs() (roomy []uint32) {
-	if !l.isWide() || l.lane != engine.Headline {
-		return nil
-	}
-	hubs := slices.SortedFunc(slices.Values(l.h.Roster.Sizes()), func(a, b roster.Sized) int { return l.placeOf(a.ID).Compare(l.placeOf(b.ID)) })
-	for _, hub := range hubs {
-		if size, _ := l.sizeOfHub(hub.ID); !l.h.Roster.CanCarryZones(size) {
-			break
-		}
-		roomy = append(roomy, hub.ID)
-	}
-	return roomy
-}
-
 // climbAbroad finds the parents on the last rung. The better nodes of the region are those that the climb has passed.
 // A node with too few better ones in its whole zone carries the zone, and has those for mates.
 func (l *ladder) climbAbroad(c *choice, better []*peer, width int) {
@@ -107,7 +89,7 @@ func (l *ladder) climbAbroad(c *choice, better []*peer, width int) {
 		l.listAbroad()
 	}
 	unsure := len(c.unsure)
-	if c.parents = c.sift(l, l.route(nearRoot), l.want, width); len(c.parents) > 0 || len(c.unsure) > unsure {
+	if c.parents = c.sift(l, l.route(viaLead), l.want, width); len(c.parents) > 0 || len(c.unsure) > unsure {
 		return
 	}
 	inZone := c.sift(l, l.route(viaZone), l.want, width)
@@ -140,7 +122,7 @@ func (l *ladder) carrierWidth() int {
 	if !l.isWide() || l.lane != engine.Headline || failed(viaZone) > l.want {
 		return 0
 	}
-	return probeWidth * (1 + failed(nearRoot) + failed(direct))
+	return probeWidth * (1 + failed(viaLead) + failed(direct))
 }
 
 // route returns the candidates abroad that are on one route.
@@ -203,9 +185,5 @@ func (Shape) GatewayPoint(draw lot.Tree, regions []roster.Sized, from, to uint32
 			place++
 		}
 	}
-	return gatewayPoint(draw, to, place%groups)
-}
-
-func gatewayPoint(draw lot.Tree, region uint32, group int) uint64 {
-	return ^draw.Point(region) ^ bits.Reverse64(uint64(group))
+	return ^draw.Point(to) ^ bits.Reverse64(uint64(place%groups))
 }

@@ -14,8 +14,8 @@ import (
 )
 
 // A wide fleet is added up in zones: the regions whose ids begin with the same bits. Ids say nothing of distance, so a zone's
-// own carriers cost its parts a second trip across the world. Carriers near the root do not. A root's region that is large enough carries
-// every zone itself. Otherwise the root appoints a lead for each, among the regions whose names begin as its own does: fra/17 for fra/2.
+// own carriers cost its parts a second trip across the world. Carriers near the root do not.
+// So the root appoints a lead for each zone, among the regions whose names begin as its own does: fra/17 for fra/2.
 // No figure rests on this, so nodes that disagree lose only time. See journal/zones.md.
 
 const (
@@ -23,8 +23,6 @@ const (
 	regionsPerZone = 32
 	// There are at most 2^maxZoneDepth zones, and so many for a process that has yet to learn how many regions there are.
 	maxZoneDepth = 6
-	// The root's region carries the zones if it has nodesPerZone for each, and a node for every regionsPerNode.
-	nodesPerZone, regionsPerNode = 4, 4
 	// A lead has at least leadNodes, and carries further zones while that keeps it within regionsPerLead.
 	leadNodes, regionsPerLead = 2, 160
 	// Appointments lapse once so many epochs have closed without a total that repeats them.
@@ -47,13 +45,6 @@ func zoneDepth(regions int) (depth int) {
 
 // ZoneOf returns the number of a region's zone.
 func ZoneOf(region uint32, depth int) int { return int(region >> (32 - depth)) }
-
-// CanCarryZones reports whether a region of so many nodes is large enough to carry every zone.
-func (fs *Floors) CanCarryZones(nodes int) bool { return canCarryZones(nodes, fs.regions) }
-
-func canCarryZones(nodes, regions int) bool {
-	return nodes >= nodesPerZone<<zoneDepth(regions) && nodes*regionsPerNode >= regions
-}
 
 // leads are some of the appointments that came with an epoch's total, in order of zone.
 type leads struct {
@@ -102,11 +93,11 @@ func (r *Roster) currentLeads() leads {
 
 // appoint gives each zone a lead near a root, going by a total's rows. Appointments stand while their regions
 // are eligible, since a new lead costs its zone a slow epoch. It gives none unless every zone gets one: the slowest sets the wait.
-func appoint(before leads, root total.Region, rows []total.Region, hubs []uint32) leads {
+func appoint(before leads, root string, rows []total.Region, hubs []uint32) leads {
 	next := leads{depth: zoneDepth(len(rows))}
 	zones := 1 << next.depth
-	near := nearRegions(root.Name, rows, hubs)
-	if canCarryZones(root.Expected, len(rows)) || len(near)*max(regionsPerLead*zones/len(rows), 1) < zones {
+	near := nearRegions(root, rows, hubs)
+	if len(near)*max(regionsPerLead*zones/len(rows), 1) < zones {
 		return leads{}
 	}
 	near = near[:min(len(near), 2*zones)]
@@ -156,7 +147,7 @@ func (r *Roster) appointLeads(sent, full *total.Total) {
 	if len(rows) == 0 {
 		return
 	}
-	next := appoint(r.currentLeads(), total.RowIn(rows, r.host.Region), rows, idsOf(sent.Hubs()))
+	next := appoint(r.currentLeads(), r.host.Region, rows, idsOf(sent.Hubs()))
 	next.epoch = sent.Epoch
 	r.putLeads(next)
 }

@@ -29,7 +29,7 @@ func TestLeadsAreTheSitesWhoseNamesAreNearestToTheRoots(t *testing.T) {
 	city, continent, far := sitesNamed("eu/fra/", 8), sitesNamed("eu/frankenthal/", 40), sitesNamed("us/iad/", 352)
 	root, hub := total.Region{Name: "eu/fra/root", Counted: 9, Expected: 9}, city[0]
 	city[1].Counted, city[2].Counted, city[2].Expected = 0, 1, 1
-	got := appoint(leads{}, root, slices.Concat(far, continent, city, []total.Region{root}), idsOf([]total.Region{hub}))
+	got := appoint(leads{}, root.Name, slices.Concat(far, continent, city, []total.Region{root}), idsOf([]total.Region{hub}))
 	var regions []uint32
 	for zone, l := range got.list {
 		if regions = append(regions, l.region); l.zone != zone {
@@ -42,7 +42,7 @@ func TestLeadsAreTheSitesWhoseNamesAreNearestToTheRoots(t *testing.T) {
 }
 
 func TestOnlyTheZoneOfALeadThatIsGoneGetsAnother(t *testing.T) {
-	root := total.Region{Name: "fra/root", Counted: 9, Expected: 9}
+	const root = "fra/root"
 	rows := slices.Concat(sitesNamed("fra/", 20), sitesNamed("iad/", 380))
 	before := appoint(leads{}, root, rows, nil)
 	rows[0].Counted = 0
@@ -52,17 +52,10 @@ func TestOnlyTheZoneOfALeadThatIsGoneGetsAnother(t *testing.T) {
 	}
 }
 
-func TestSomeFleetsHaveNoLeads(t *testing.T) {
-	for name, c := range map[string]struct {
-		root total.Region
-		near int
-	}{
-		"the names have no segments":   {total.Region{Name: "fra", Expected: 9}, 20},
-		"too few sites are near":       {total.Region{Name: "fra/root", Expected: 9}, 2},
-		"the root's site has the room": {total.Region{Name: "fra/root", Expected: 200}, 20},
-	} {
-		if got := appoint(leads{}, c.root, slices.Concat(sitesNamed("fra/", c.near), sitesNamed("iad/", 380)), nil); got.list != nil {
-			t.Errorf("%s, and the leads are %x", name, got.list)
+func TestAFleetWithTooFewSitesNearTheRootHasNoLeads(t *testing.T) {
+	for root, near := range map[string]int{"fra": 20, "fra/root": 2} {
+		if got := appoint(leads{}, root, slices.Concat(sitesNamed("fra/", near), sitesNamed("iad/", 380)), nil); got.list != nil {
+			t.Errorf("the leads of %s are %x", root, got.list)
 		}
 	}
 }
