@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/link"
 )
 
 // keptRounds is for how many epochs after the next close an epoch can be some node's latest answer.
@@ -38,6 +39,8 @@ type round struct {
 	// linesAsked is how often the node has asked for its own, and askAt when it next will.
 	linesAsked int
 	askAt      time.Duration
+	// giver has brought the latest total.
+	giver link.Peer
 }
 
 const (

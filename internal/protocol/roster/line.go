@@ -230,7 +230,11 @@ func (r *Roster) receiveLines(o *round, in *wire.Reader) {
 	}
 }
 
-// stepLines asks the neighbours for the node's lines, if a majority's total has come by a way that its reports did not go.
+// GivenBy notes the peer that has brought an epoch's latest total.
+func (r *Roster) GivenBy(epoch int64, giver link.Peer) { r.round(epoch).giver = giver }
+
+// stepLines asks for the node's lines, if a majority's total has come by a way that its reports did not go. It asks its neighbours,
+// and the giver: a carrier that has passed a total on before its lines came has left all the neighbours without theirs.
 func (r *Roster) stepLines() time.Duration {
 	if !r.IsWide() {
 		return clock.Never
@@ -240,13 +244,24 @@ func (r *Roster) stepLines() time.Duration {
 		return clock.Never
 	}
 	if r.now() >= o.askAt {
-		if near := r.host.Contacts.Toward(r.self, 1+o.linesAsked*o.linesAsked); len(near) > 0 && o.askAt != 0 {
-			r.send(near[len(near)-1].Peer, link.KindLines, binary.AppendVarint(nil, o.epoch))
-			o.linesAsked++
+		if o.askAt != 0 {
+			r.askForLines(o)
 		}
 		o.askAt = r.now() + r.host.Epochs.Length/7
 	}
 	return o.askAt
+}
+
+func (r *Roster) askForLines(o *round) {
+	request, neighbour := binary.AppendVarint(nil, o.epoch), link.Peer{}
+	if near := r.host.Contacts.Toward(r.self, 1+o.linesAsked*o.linesAsked); len(near) > 0 {
+		neighbour = near[len(near)-1].Peer
+		r.send(neighbour, link.KindLines, request)
+		o.linesAsked++
+	}
+	if o.giver != (link.Peer{}) && o.giver != neighbour {
+		r.send(o.giver, link.KindLines, request)
+	}
 }
 
 const linesTries = 5

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"testing"
+	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
@@ -57,5 +58,22 @@ func TestRevisingAnotherNodesTotalAddsNothingToExpected(t *testing.T) {
 	}
 	if expected != fleet+newcomers || counts["fra"] != 500 {
 		t.Errorf("the revised total expects %d: %v", expected, counts)
+	}
+}
+
+// The carrier had the total from a third node, and passed it on before the root's copy brought the zone's lines.
+func TestANodeWhoseNeighboursLackItsLineGetsItFromTheGiver(t *testing.T) {
+	head, carrier := newPair()
+	head.host.Contacts.Remove(head.self.Prefix(ident.RegionDepth))
+	for _, g := range []*rig{head, carrier} {
+		g.fleet = floor{Count: total.Count{Name: total.Rest, Expected: 30000}}
+		g.round(rigEpoch).hasMajority = true
+	}
+	own := total.Count{Name: "fra", Expected: 500}
+	carrier.round(rigEpoch).lines.list = []line{{floor: floor{Count: own, id: head.self.Region}, row: wholeRow(own), next: 1}}
+	head.GivenBy(rigEpoch, carrier.host.Link.Self())
+	head.run(2 * time.Second)
+	if _, found := head.round(rigEpoch).coming.find(head.self.Region); !found {
+		t.Error("the head has not been sent its line")
 	}
 }
