@@ -35,7 +35,7 @@ These decisions shape the rest.
 | [the-first-answer](the-first-answer.md) | How soon can an answer count every prompt node, and where did the time go? |
 | [the-tail](the-tail.md) | Why did a large fleet wait 2 s for its first answer, and when may a parent be replaced at once? |
 | [thousands-of-sites](thousands-of-sites.md) | How does a fleet have more regions than a node can know, and what still grows with them? |
-| [zones](zones.md) | How can sites be added up before the root, and what can their names do for speed? |
+| [zones](zones.md) | Who carries thousands of sites to the root, and what can their names do for speed? |
 | [zone-sums](zone-sums.md) | What does the root of thousands of sites get and send, and where are their breakdowns kept? |
 | [where-the-time-goes](where-the-time-goes.md) | In which phase do 20,000 and 200,000 real agents wait, and why are the last ones last? |
 | [twenty-thousand-agents](twenty-thousand-agents.md) | Do 20,000 real agents get their answer in 1.5 s, and on real disks? |

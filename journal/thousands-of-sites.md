@@ -3,6 +3,8 @@
 Every figure is simulated: one run of `bench --day real --sites N --cost 100us --batch`, on seed 1 unless it says otherwise.
 There 78 nodes share a core, in the order of their sites. So the largest sites share one or a few cores, which is harsher than most real fleets.
 
+[Zones](zones.md) have since replaced the groups, and mended much of what is left below.
+
 ## The problem
 
 The target is 400,000 nodes in 4,000 sites, and over 1,024 regions were refused. Every node had a row in each total, two contacts and a floor for each region.

@@ -1,73 +1,69 @@
-# How are thousands of sites added up in zones?
+# Who carries thousands of sites to the root?
 
-None of this is built. **M** marks a measurement, and **E** an estimate.
+The root got [every site's part](thousands-of-sites.md) twice, and with 2,500 sites on busy hosts no whole answer came.
+This entry is about the tree. [Zone sums](zone-sums.md) has what its carriers and the root say to each other.
 
-The root gets [every site's part](thousands-of-sites.md) twice, and tells each site who is in the total. With 100 nodes a site, 4,000 sites send it about 6 MB (E). With 2,500 sites on busy hosts no whole answer came, since every head that lost its parents probed the same hubs (M).
+Figures are simulated, on the real day with `--cost 100us --batch`, unless stated. *The quarter* is `--nodes 7500 --sites 2500 --cost 400us --per-core 20 --mbit 25 --seed 2`.
+It has two busy epochs, and in the second the root is paused for 1.7 s. It overstates the cost of each of the root's children four times.
 
-## The design
+## What is built
 
-**A zone is the sites whose region ids begin with the same bits.** These are today's groups: `groupDepth`, capped at 6 bits. So 65 sites form 4 zones, 400 form 16, and 4,000 form 64.
+**A zone is the sites whose region ids begin with the same bits.** 65 sites form 2 zones, 400 form 16, and 2,500 or more form 64.
+No rule for adding rests on it. So nodes may disagree about zones or carriers, and lose only time.
 
-**A zone's carriers add up its figures, but rolls stay by site.** A *zone sum* is one summary, with a page for each site: name, roll, and the row's `Leaving`, `Stopping` and `Clones`.
+A head has three routes, and tries each only once the one before has failed (`rollcall/abroad.go`):
 
-- A head makes one for a parent that is in a hub, or is outside the zone and not in its lead. It does so only in the headline, and never for a bridge, a slow link or latecomers that `areFew`.
-- The bag keeps sums beside its piles, and each page joins its pile's `held`. A cover first takes the sums whose pages are all wanted, largest first, and then sites' parts. `askApart` gets the rest, and `dropUnreadable` checks sums too.
-- A sum is never split or added to another, except into a total.
-- News names a sum that the peer has offered, by a hash of its pages. Only sites whose roll in the total differs follow as pages. The others' rolls are whole, so the peer works out their names.
+1. **Its zone's lead,** if there is one. The maker appoints those among the sites whose names share the most leading `/` segments with its own, the largest first (`roster/zones.go`).
+   An appointment rides down with the total, to that zone alone, and stands while its site is present. A lead carries further zones up to 160 sites, and sends only to hubs.
+2. **Its zone's best nodes** by id. If the best site has one node, that and the next site's head are mates.
+3. **The hubs.** So only carriers go there.
 
-**Names choose who carries a zone, and not who is in it.** The maker has every site's name and size. For each zone it appoints a *lead*, whose two heads carry it:
+## What each change gains
 
-1. Take the hub that the lot prefers in the next epoch.
-2. Order the present sites that are no hubs by how many leading `/` segments they share with that hub's name, then by their size's power of two, then by id.
-3. Each site that shares a segment leads one zone, any zone. A zone that is left takes its own first free site.
+| The quarter | First, with free CPU | In the busy epochs | Mean | Busiest |
+| --- | --- | --- | --- | --- |
+| Before | 2.3 s | 7.6 s; never | 50 KB | 3.5 MB |
+| Hubs last, alone | 2.3 to 2.4 s | 5.5 s; never | 45 KB | 3.8 MB |
+| With mates across sites, fewer check-ins, and sums | 1.0 to 1.1 s | 3.0 s; never | 43 KB | 3.7 MB |
+| With no sums, the quieter heads, and the deputy's total | 1.2 to 1.4 s | 5.4 s; 5.6 s | 19 KB | 1.7 MB |
+| With sums again, and the carriers' wider search | 0.9 to 1.0 s | 2.8 s; 3.3 s | 16 KB | 1.0 MB |
 
-The lead's id rides down with a majority's total, to that zone alone, and holds for the next epoch. Only heads keep contacts there.
-A head tries the lead, then its zone's better sites by id as today, and **the hubs only once those have failed**. That last rule alone took 2,500 sites from never to 7.7 s, and 400 from up to 2.41 s to 1.10 (M, before [the tail](the-tail.md) was cut).
+| 1,000 in 400; 8 epochs of seeds 52021 to 52023 | First | Median | Mean | Busiest |
+| --- | --- | --- | --- | --- |
+| The old tree, with confirmations | 1.09, 1.76, 2.38 s | 0.67 to 0.73 s | 14.5 to 15.2 KB | 0.31 to 0.36 MB |
+| Hubs last, mates, fewer check-ins; the first seed | 0.96 s | 0.68 s | 14.2 KB | 0.27 MB |
+| And the quieter heads | 0.80, 1.13, 1.26 s | 0.64 to 0.71 s | 12.0 to 12.4 KB | 0.23 to 0.27 MB |
+| And leads (`--areas`) | 1.37, 0.90, 1.04 s | 0.54 to 0.70 s | 11.4 to 12.8 KB | 0.27 to 0.61 MB |
 
-A probe says when it takes its receiver for the lead. That node then climbs only to hubs, so stale appointments form no circle.
+- **Leads** take a usual epoch from about 0.78 s to 0.59. They cost an epoch whenever the root moves to another area. On the first seed the root's site is cut off, so it moves twice.
+- **Fewer check-ins.** One of a carrier's children always doubts it, and tests the other carrier. That one took each test for a sign that the root had failed.
+- **Quieter heads.** A head polled both carriers 350 ms after its offer, before a total could have come. It also took a message's spare copy for a missed try, and probed three more nodes.
+  With these went a third change: a new carrier learns at once that it is one. The epoch in which the lot is drawn anew took 2.6 s before all this, and 0.83 s after.
+- **The deputy's total.** The carriers gave a paused root up, and its strained deputy did not. The root came back with few zones, and the deputy kept all of them for a total that never came.
+  Now the deputy makes it after 1.5 s and two polls. In its test the whole answer takes 1.8 s, against 6.5.
+- **The wider search.** When the root's site was cut off, a strained carrier tried its contacts there two at a time. It now probes two more for each that has failed.
+  With 188 nodes at 400 µs the rest were whole after 4.6 to 6.3 s before zones, and after 2.7 to 3.5 s now. With leads they ended short in two runs of three without it, and take 4.4 to 7.9 s with it.
 
-## Why each value is counted once
+## What failed, and wrong guesses
 
-The rule is unchanged: two summaries are added only if their rolls share no node. `Adder` checks every page of a sum, and that the pages' counts add up to its head. A revision needs `Name.Admits` for every page.
-No step uses the zone. So nodes may disagree about zones, leads, or whether the fleet is wide, and that costs only time.
+- **[Gateways in the root's own site](zones-gateways.patch)** need no names and no appointments, and by distance are as good as leads. They were on main for half an hour.
+  With 120,000 nodes in 4,000 sites the first total came at 0.6 s while CPU was free. In the first busy epoch it came at 4.5 s, and the answer ended on 77,716. That site had about 15 cores for 8,000 heads.
+  On two seeds each, the median epoch was as below. So they pay only where the site is so large that no run could confirm it at 4,000 sites.
 
-## What things become
+  | Nodes in 200 sites | Sites for each node of the root's | Gateways | By id |
+  | --- | --- | --- | --- |
+  | 1,500 | 2.4 | 0.90 s | 0.70 s |
+  | 3,000 | 1.2 | 0.95 s | 0.84 s |
+  | 6,000 | 0.6 | 0.84 s | 1.14 s |
 
-| Thing | Change |
-| --- | --- |
-| Ids, rolls, rows, saved state | None, so files of ac96335f need no migration. Sums and leads are not saved. |
-| Totals, `missing_regions`, `unlisted_regions`, `forget` | None. The maker has each site's row from the pages. |
-| Floors and the roster | None. Reports and lines ride as today. |
-| Stripes | They keep today's tree, with at most 64 groups. |
-| Breakdowns | One record for each sum, as below |
-| Up to 64 regions | No sums and no leads. Offers and news gain an empty list. |
-| Crossing 64 | Only a wide node makes sums, and every node takes them. So a total that is not abridged may hold some. |
+- **That hubs last would be most of the gain.** One earlier run had gone from never to 7.7 s with it. Here it changed little, and the collapse had another cause.
+- **The deputy's total, twice.** At a cold start the fleet's size is 0, so any deputy had nearly all of it. And on busy hosts root and deputy stop waiting at the same moment, and made rival totals.
+- **That a site can get a missing line from its neighbours.** A carrier passed a total on before the root's copy brought the lines, so a whole zone lacked them. After a cold start the quarter then expected 7,525 nodes. A node now asks the total's giver too.
+  I first blamed mates across sites. Without them as many nodes lacked a line: 12 to 157 on four seeds, against 15 to 192, and 3 to 98 before zones.
 
-**Breakdowns.** At 4,000 sites one is about 3 MB (E), which no one holder should send. In place of a sum, the root's record has a tagged reference with its fingerprint and count.
-The carrier keeps the summands as a record of a new form, `Sites`, whose version is that fingerprint. It mirrors that to a neighbour at once, and seeds it as soon as a total has the sum.
-`Fetch` replaces references by their records, so readers get today's pieces. `Unabridge` and `Revised` skip that.
+## Why zones are not by name
 
-Four traps:
-
-- A sum's prefix must not be `ident.Fleet`, or `summary.add` prunes it as final and takes the root's addends for layers. Use its first site's, as `Adder` does. So it must never reach `recall.Sums`, which would take it for that site's.
-- `Service.settle` drops any record that the final total `outdoes`. That would be every `Sites` record.
-- `drawOf` goes by epoch and lane, so all zones would share three holders. Mix the version in.
-- `mostForCourier` counts pieces. It must count bytes, since a listing is still long.
-
-## Hard cases
-
-| Case | Outcome |
-| --- | --- |
-| A site's zone has no other site left | It fails the lead and its zone, and sends its plain part to a hub. That costs up to two more timeouts in one epoch. The others stay expected as today. |
-| A cut splits a zone | Each side sums what it has. Their pages are disjoint, so both are added after the heal. |
-| Two carriers' sums overlap | The root takes the larger, and asks for the rest apart. That is a round trip more than today, when it chose site by site. |
-| The carrier then dies | Heads still hold the parts, and offer them to new parents. |
-| The root's area is cut off with all leads | Every zone falls back to the order by id, at once. This needs a test on busy hosts. |
-| A lead's site is lost before it has seeded | **That epoch's breakdown fails,** and says so. Today only the root's site has that window. |
-
-## Options
-
-`lab/study/sites` models distance alone (M). The wait is the longest way up and down.
+`lab/study/sites` models distance alone. The wait is the longest way up and down.
 
 | Grouping and carriers | 400 sites | 4,000 | 10,000 |
 | --- | --- | --- | --- |
@@ -76,9 +72,7 @@ Four traps:
 | **By id, carried by any site near the root** | 0.29 s | 0.30 s | 0.30 s |
 | By name | 0.29 s | 0.30 s | 0.30 s |
 
-The model lets a site lead several zones. With one each, 400 sites in 40 areas have too few leads, and gain little.
-
-The first plan was that a zone follows from the name's prefix, and takes the region's place in rolls, totals and floors. That would delete hubs, abridged totals and wide floors. The code speaks against each part:
+The first plan was that a zone follows from the name's prefix, and takes the region's place in rolls, totals and floors. That would delete hubs, abridged totals and wide floors. They stay, for these reasons:
 
 | Option | Why not |
 | --- | --- |
@@ -89,49 +83,24 @@ The first plan was that a zone follows from the name's prefix, and takes the reg
 | No hubs | Ids show neither size nor life. Roots and holders need a few named sites, which are hubs again. |
 | Always 64 zones, each with its sites' floors | Of 65 sites, a third are alone in their zone. Such a site would die with the only copy of its name. |
 
-So the root still reads about 55 bytes for each site, twice (E), whatever the headline's size. Its real CPU time for 10,000 piles has not been measured.
-
 **To delete wide floors later:** give every node the floors of its zone's sites, and one for each zone. A site then reports only if its count differs from its floor, and the maker adds the differences to the zone's.
 That replaces `roster/rest.go` and most of `line.go`, and frees the root of reports. But a zone with nameless places, a zone that splits, and the one fleet floor that ac96335f saved each need what `rest.go` does.
-It costs up to 37 KB a node (E), and no target below needs it.
 
-## Roofline (all E)
+## The targets
 
-A node gets about 4 KB of totals an epoch. The floor is distance, loss, and the root's intake at 100 Mbit/s.
+The floor is an estimate, from distance, loss, and the root's intake at 100 Mbit/s.
 
-| Fleet | Floor | First (target) | Busiest sends (target) |
-| --- | --- | --- | --- |
-| 400,000 in 4,000, named | 0.65 s | 0.9 to 1.1 s (1) | 0.5 MB (1) |
-| The same, unnamed | 0.9 s | 1.15 to 1.35 s (1.2) | 0.5 MB (1) |
-| 30,000 in 10,000, busy | 0.9 s | 1.2 to 1.6 s (1.2) | 0.8 MB (1) |
-| 1,000 in 400 | 0.6 s | 0.9 to 1.1 s (1) | 0.2 MB (0.3) |
+@TARGETS@
 
-Zones leave the mean about as it is: 17.5 KB at 400 sites (M), against 10. Both heads of a small site get each total from abroad and from each other. Ending that would also halve a carrier's load, so try it next.
+**30,000 in 10,000.** Both measured epochs have a cut, which takes about three zones' carriers. The root's core takes 0.8 s over the first offers, since its deputy and 76 other nodes share it.
+Sending the total then makes its timers 80 ms late. From there on it is strained: a peer is silent only after ten times that, and revisions are as far apart as the first total took. So the zones that failed over wait for the third version.
+Those rules are what keeps overloaded fleets from collapsing, and I did not loosen them. The side that was cut off, of 1,400 nodes, never had its whole answer.
 
-## Steps
+**The mean at 400 sites** is 8.5 to 12 KB in epochs with no cut and no new lot, and 13 to 20 in the others. A cut brings every node's greetings and searches, as it does in 40 regions, where the mean is 9.5 to 10.7 KB.
+The rest is the second head of each small site, which sends its own offers and gets its own totals. With one head, some site's part would die with it in every epoch of a large fleet, and wait for a poll.
 
-Tracks A to C start together. Each step passes by itself, and nothing makes a sum before step 7.
+## What is left
 
-| Step | Track | Change | Files |
-| --- | --- | --- | --- |
-| 1 | A | Hubs last, and at most 64 groups | `rollcall/{abroad,ladder,tuning}.go` |
-| 2 | A | Leads, and a lab option for names such as `fra/17` | Those, `tree.go`, new `roster/lead.go`, `roster/{rider,line,roster}.go`, `lab/scenario` |
-| 3 | B | `Adder` takes a `roll.Book` | `summary/sum_shares.go` |
-| 4 | B | Take, cover, pass on and add sums, and give references to the breakdown | `rollcall/{bag,message,offer,root,breakdown,hold}.go` |
-| 5 | C | References first, as B needs their codec. Then `Sites` records. | `recall/*`, `engine/engine.go`, `node/{node,recall}.go` |
-| 6 | D, after step 4's codec | Tell a sum by its name | `rollcall/{news,names,rolls}.go` |
-| 7 | B, after 4 to 6 | Make sums. Delete `mostForDeputy` and its branch in `climbAbroad`, if the deputy then helps. | `rollcall/offer.go`, new `zone.go`, `messages.md`, `docs/design.md` |
-
-Measure step 1 alone on 7,500 nodes in 2,500 sites. Small sites gain little from sums, so steps 1 and 2 may be most of their gain.
-
-## Promises and tests
-
-No test is loosened or deleted. `lab/faults/sites*_test.go` and the `ManySites` schedules must pass as they are.
-
-| Promise | New test |
-| --- | --- |
-| B1 | `Adder` refuses a sum that overlaps in one page. `FuzzNoFaultCountsANodeTwice` gets a wide fleet. |
-| B2 | Quantiles keep their bounds with one more level of pruning. |
-| B3, D2 | Each hard case, and stale leads that name each other |
-| D34, D36, D71 | A breakdown outlasts a carrier's crash and a rolling restart. One that lacks a zone fails. |
-| D27 | A fleet crosses 64 both ways while sums are in flight. |
+- The model's gain from leads needs every zone to have one. A fleet with too few sites near its root has none.
+- When 25 lone sites of 80 stop together, a few stay expected one or two epochs too long. That was so before zones.
+- Stripes have no leads.
