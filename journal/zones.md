@@ -27,6 +27,9 @@ A head has three routes, and tries each only once the one before has failed (`ro
 | With mates across sites, fewer check-ins, and sums | 1.0 to 1.1 s | 3.0 s; never | 43 KB | 3.7 MB |
 | With no sums, the quieter heads, and the deputy's total | 1.2 to 1.4 s | 5.4 s; 5.6 s | 19 KB | 1.7 MB |
 | With sums again, and the carriers' wider search | 0.9 to 1.0 s | 2.8 s; 3.3 s | 16 KB | 1.0 MB |
+| With [the cuts for busy hosts](zone-sums.md#on-busy-hosts), and lines from the giver | 0.9 to 1.0 s | 1.7 s; never | 42 KB | 2.0 MB |
+
+Each row is one run. So the epoch with the paused root can still end short, as it did in the last, with 94% of the nodes connected. That run is not traced.
 
 | 1,000 in 400; 8 epochs of seeds 52021 to 52023 | First | Median | Mean | Busiest |
 | --- | --- | --- | --- | --- |
@@ -58,7 +61,7 @@ A head has three routes, and tries each only once the one before has failed (`ro
 
 - **That hubs last would be most of the gain.** One earlier run had gone from never to 7.7 s with it. Here it changed little, and the collapse had another cause.
 - **The deputy's total, twice.** At a cold start the fleet's size is 0, so any deputy had nearly all of it. And on busy hosts root and deputy stop waiting at the same moment, and made rival totals.
-- **That a site can get a missing line from its neighbours.** A carrier passed a total on before the root's copy brought the lines, so a whole zone lacked them. After a cold start the quarter then expected 7,525 nodes. A node now asks the total's giver too.
+- **That a site can get a missing line from its neighbours.** A carrier passed a total on before the root's copy brought the lines, so a whole zone lacked them. After a cold start the quarter then expected 7,525 nodes. A node now asks the total's giver too, and 20 lack a line where 103 did.
   I first blamed mates across sites. Without them as many nodes lacked a line: 12 to 157 on four seeds, against 15 to 192, and 3 to 98 before zones.
 
 ## Why zones are not by name
@@ -90,7 +93,20 @@ That replaces `roster/rest.go` and most of `line.go`, and frees the root of repo
 
 The floor is an estimate, from distance, loss, and the root's intake at 100 Mbit/s.
 
-@TARGETS@
+| Fleet | Floor | First (target) | Mean (10 KB) | Busiest (target) |
+| --- | --- | --- | --- | --- |
+| 1,000 real agents in 400 sites; 8 epochs of seed 52021 | 0.6 s | **1.04 s** (1) | **11.5 KB** | 0.26 MB (0.3) |
+| 50,000 in 4,000, named; 2 epochs of seed 6402, with no cut | 0.65 s | 0.96 s (1) | 8.6 KB | 0.79 MB (1) |
+| The same, unnamed | 0.9 s | **2.32 s** (1.2) | **11.4 KB** | **1.2 MB** (1) |
+| 30,000 in 10,000; 2 epochs of seed 2, before the last changes | 0.9 s | **3.16 s** (1.2) | **25 KB** | **10 MB** (1) |
+| The same on seed 4, with nearly all of them | | **2.6 and 3.1 s** | | **1.9 MB** |
+| That, named | 0.65 s | **1.3 and 9.3 s** | | **7.9 MB** |
+
+The first four rows were whole in every epoch. The last run also expected 30,098 nodes, and came before the mend for missing lines. With that its first counted epoch expected no node twice, and the later ones were not run again. Its slow epoch is not traced.
+
+**400,000 in 4,000** was not run. 200,000 nodes in 40 regions take 700 s of 32 cores and 100 GB, and 4,000 sites take longer for each node.
+
+**Unnamed, in 4,000 sites,** the first total came at 0.7 s and the second at 1.1 to 1.2 s. A few prompt nodes needed the third, at 1.8 to 1.9 s, and a total takes 0.4 s to come down through carriers abroad. I did not trace why they were so late.
 
 **30,000 in 10,000.** Both measured epochs have a cut, which takes about three zones' carriers. The root's core takes 0.8 s over the first offers, since its deputy and 76 other nodes share it.
 Sending the total then makes its timers 80 ms late. From there on it is strained: a peer is silent only after ten times that, and revisions are as far apart as the first total took. So the zones that failed over wait for the third version.
