@@ -38,6 +38,11 @@ A node that has started in a crowd now skips that read for those epochs. In one 
 
 The seeds' sockets also held over 5 s of hellos, so their replies were dropped as stale. A saturated seed now passes over joins that are 3 s old. Its gain was not measured by itself.
 
+## The crowded day
+
+With all of this, 2,000 agents on four cores held 16 epochs of 16 in two runs at 5db85d5c. [Before](slow-hosts.md#real-agents) they held 13, 15 and 9.
+One run at 7b6cbcca, which has the same mends, held **2 of 16**. The machine was busier then, and the fleet took 14 epochs to recover from its start. So three runs of three are not shown.
+
 ## One slow host
 
 A process of real-time priority took a share of one core with 150 agents, beside 300 healthy ones. Calm, those 150 need about 14% of it.
@@ -76,5 +81,6 @@ A third to a half had not opened their port after 45 s. We first blamed the lock
 
 ## A missed revision
 
-In two epochs of that run of 20,000, two and four healthy nodes never got the last revision. A starved node may skip its check at the next close, so we let it always make that one.
-In a scripted fleet on saturated cores, 9 of 20 draws left a node behind without the change, and 11 with it. Those revisions came at 11 s or later. The real cause is not known.
+In two epochs of that run of 20,000, two and four healthy nodes never got the last revision. A starved node may skip its check at the next close, so [we let it always make that one](starved-writes-and-starts-last-check.patch).
+In a scripted fleet on saturated cores, 9 of 20 draws left a node behind without the change, and 11 with it. Those revisions came at 11 s or later, so that fleet may be the wrong test.
+A later run of 20,000 kept the traces of five such nodes, on busy hosts. Four had made no check at the next close. The fifth had, and was acknowledged, and still got nothing. The patch is not in the product, and is the first thing to try on real agents.
