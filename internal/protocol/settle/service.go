@@ -263,7 +263,7 @@ type Status struct {
 
 // Status counts the node's rows.
 func (s *Service) Status() Status {
-	status := Status{Failed: s.expiry.failed, Evicted: s.room.evicted, Reach: s.Reach()}
+	status := Status{Failed: s.expiry.failed, Evicted: s.room.evicted, Reach: s.Reach(), Memory: s.sides.memory()}
 	for _, sh := range s.shelves {
 		status.Rows, status.Memory = status.Rows+len(sh.rows), status.Memory+sh.memory()
 		for i := range sh.rows {

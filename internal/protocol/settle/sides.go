@@ -1,9 +1,9 @@
 package settle
 
 import (
-	"maps"
 	"slices"
 	"time"
+	"unsafe"
 )
 
 // The sides of a cut add their own dated writes to the same minutes. Until their rows have met at the foot of the tree, a sum of the
@@ -21,17 +21,50 @@ const (
 // sides has until when all the node's sums are one-sided, and until when single ones are.
 type sides struct {
 	allUntil time.Duration
-	until    map[Key]time.Duration
+	// marks has each shelf's in the order of their keys. A shelf that changes hands may have one for each of its rows.
+	marks map[Shelf][]mark
+}
+
+type mark struct {
+	Key
+	until time.Duration
+}
+
+func (v *sides) search(key Key) (marks []mark, at int, found bool) {
+	marks = v.marks[key.Shelf()]
+	at, found = slices.BinarySearchFunc(marks, key, func(m mark, key Key) int { return m.Compare(key) })
+	return marks, at, found
+}
+
+// until returns when a row's mark ends, or 0 if it has none.
+func (v *sides) until(key Key) time.Duration {
+	if marks, at, found := v.search(key); found {
+		return marks[at].until
+	}
+	return 0
+}
+
+// memory is what the marks add to the index of rows.
+func (v *sides) memory() (bytes int) {
+	for _, marks := range v.marks {
+		bytes += cap(marks) * int(unsafe.Sizeof(mark{}))
+	}
+	return bytes
 }
 
 func (s *Service) noteSide() {
-	if s.IsApart != nil && s.IsApart() {
+	isApart := s.IsApart != nil && s.IsApart()
+	if isApart {
 		s.sides.allUntil = s.Now.Mono + followsIn
-		for key := range s.sides.until {
-			s.sides.until[key] = s.Now.Mono + mergesIn
+	}
+	for name, marks := range s.sides.marks {
+		for i := 0; isApart && i < len(marks); i++ {
+			marks[i].until = s.Now.Mono + mergesIn
+		}
+		if s.sides.marks[name] = slices.DeleteFunc(marks, func(m mark) bool { return m.until <= s.Now.Mono }); len(s.sides.marks[name]) == 0 {
+			delete(s.sides.marks, name)
 		}
 	}
-	maps.DeleteFunc(s.sides.until, func(_ Key, until time.Duration) bool { return until <= s.Now.Mono })
 }
 
 func (k Key) isSum() bool { return Process < k.Level && k.Level < Live }
@@ -40,17 +73,21 @@ func (k Key) isSum() bool { return Process < k.Level && k.Level < Live }
 func (s *Service) oneSidedFor(rows []Row) (left time.Duration) {
 	for _, row := range rows {
 		if row.isSum() {
-			left = max(left, max(s.sides.allUntil, s.sides.until[row.Key])-s.Now.Mono)
+			left = max(left, max(s.sides.allUntil, s.sides.until(row.Key))-s.Now.Mono)
 		}
 	}
 	return left
 }
 
 func (v *sides) mark(key Key, until time.Duration) {
-	if v.until == nil {
-		v.until = map[Key]time.Duration{}
+	if v.marks == nil {
+		v.marks = map[Shelf][]mark{}
 	}
-	v.until[key] = max(v.until[key], until)
+	if marks, at, found := v.search(key); found {
+		marks[at].until = max(marks[at].until, until)
+	} else {
+		v.marks[key.Shelf()] = slices.Insert(marks, at, mark{key, until})
+	}
 }
 
 // noteChange is told of each row that is stored.
@@ -70,7 +107,7 @@ func (s *Service) takeOneSided(row Row, left time.Duration) {
 // inherit makes a sum one-sided for as long as any of its parts is.
 func (v *sides) inherit(sum Key, parts []Key) {
 	for _, part := range parts {
-		if until, ok := v.until[part]; ok {
+		if until := v.until(part); until > 0 {
 			v.mark(sum, until)
 		}
 	}
@@ -79,8 +116,8 @@ func (v *sides) inherit(sum Key, parts []Key) {
 // readsOneSided reports whether a query of the node's own rows may use a one-sided sum.
 func (s *Service) readsOneSided(q Query) bool {
 	s.noteSide()
-	for key := range s.sides.until {
-		if key.Shelf() == q.Shelf && key.Start < q.To && q.From < key.End() {
+	for _, m := range s.sides.marks[q.Shelf] {
+		if m.Start < q.To && q.From < m.End() {
 			return true
 		}
 	}
