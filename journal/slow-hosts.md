@@ -46,10 +46,21 @@ These are dense fleets at 250 µs, on nine seeds of e2539a46.
 
 ## Stepping aside
 
-**This is not in the product.** It is [a patch](slow-hosts-stepping-aside.patch) against 21b009cf, and the figures on this page that say "after" include it.
-On real agents it broke a region apart. Of 20 nodes, one region had 7 healthy ones and 7 that ran for 50 ms in every 500. When the healthy ones were killed, the others ended `not converged` and then `partial`, 1 of 20, in 10 kills of 13.
+**This is not in the product.** It is [a patch](slow-hosts-stepping-aside.patch) against 291ed228. The figures on this page that say "after" include its first form.
+On real agents that form broke a region apart. Of 20 nodes, one region had 7 healthy ones and 7 that ran for 50 ms in every 500. When the healthy ones were killed, the others ended `not converged` and then `partial`, 1 of 20, in 10 kills of 13.
 That came back four epochs later with no new fault. Without the patch 7 kills of 8 were whole. With 3 of 60 killed every epoch was whole, but took up to 11.9 s against 2.2.
-By reading, `returnIfNeeded` brings a head back only before a close and once it has ruled out every dead node, and `outlier.left` then puts it aside again. Mend those two before it goes back in.
+By reading, `returnIfNeeded` brings a head back only before a close and once it has ruled out every dead node, and `outlier.left` then puts it aside again.
+
+The patch now acts only in regions of 1,000 nodes or more. A node that loses all its parents comes back at once, forgets that it was an outlier, and asks better nodes every second whether they are back.
+The simulator killed a region's healthy nodes at a close, while its others ran for 50 ms in every 500:
+
+| Healthy and slow nodes | That epoch was whole: without the patch | If only those that came back ask | If every orphan asks (the patch) |
+| --- | --- | --- | --- |
+| 7 and 7; 3 and 11 | 24 of 24 | 24 of 24 | Not run |
+| 60 and 60 | 11 of 12 | 4 of 12 | 22 of 30 |
+
+In 3 of those 30 the next epoch was short too, and in one the third. In the one that we traced, two nodes knew no living better node, and a strained node does not search.
+[On 100,000 real agents](a-hundred-thousand-agents.md#the-answers) 5 epochs of 24 held with it, and none without. It has had no fuzzing and no outside test, and the row above breaks promise 3, so it stays out.
 
 The fleet has 800 nodes at 400 µs and 100 a core, and one core in eight is three times as slow. An oracle that knows that core showed what each design could gain, on eight seeds.
 
