@@ -30,5 +30,8 @@ func slowTree(t *testing.T, seed uint64) {
 func TestBothHalvesOfASlowTreeAreCounted(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "Two halves that share one slow link can meet too late", `promise 3.* omits`, untilOneFails(300, slowTree))
+	const firstShort = 5005 // Few fleets end short, so the search begins at one that does.
+	known.Bug(t, "Two halves that share one slow link can meet too late", `promise 3.* omits`, untilOneFails(300, func(t *testing.T, seed uint64) {
+		slowTree(t, firstShort+seed)
+	}))
 }
