@@ -56,6 +56,18 @@ func TestALatecomerIsCountedThoughOthersRevisedASlowRootsTotal(t *testing.T) {
 	}))
 }
 
+// One node reaches the fleet only over a slow link, while others leave, crash and turn 2 s slower.
+func TestNodesThatEndOnOneTotalExpectTheSameCount(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	const symptom = `ends on \d+ of 18[89] .* on a different answer, \d+ of 18[89] `
+	known.Bug(t, "Nodes can end on one total and expect different counts", symptom, inDraws(40, func() *scenario.Scenario {
+		s := aim.Mixed(930559)
+		s.Thorough = true
+		return s
+	}))
+}
+
 // fourOnSlowLinks has one node that reaches only one other, and takes the slowness for a queue. Its headline finds that link at 7 s.
 func fourOnSlowLinks(fleet uint64) *scenario.Scenario {
 	s := aim.Mixed(9220173)
