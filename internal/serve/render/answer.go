@@ -124,9 +124,8 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 	figures := selected(r.Figures, q)
 	if q.Match.Steps() > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = withRunningLimit(ctx, matchLimit, errSlowMatch)
+		ctx, q.Match, cancel = limitPatterns(ctx, q.Match)
 		defer cancel()
-		q.Match = q.Match.Until(ctx.Done())
 	}
 	out.LabelledCounted = labelledCounted(figures, r.Window)
 	if !total.NearlyAll(fewestCounted(figures), out.Expected) {

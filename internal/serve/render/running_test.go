@@ -5,9 +5,27 @@ import (
 	"errors"
 	"os/exec"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"peerstat/internal/figures/match"
 	"peerstat/internal/testtool"
 )
+
+func TestOtherWorkDoesNotUseUpThePatternsTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set, err := match.Parse(`status=~"5.."`)
+		testtool.Must(t, err)
+		ctx, set, cancel := limitPatterns(t.Context(), set)
+		defer cancel()
+		for series := range 10 {
+			if !set.Matches(func(string) string { return "503" }) || ctx.Err() != nil {
+				t.Fatalf("the limit ran out after %d series", series)
+			}
+			time.Sleep(matchLimit) // stands for adding the series up
+		}
+	})
+}
 
 // This stops the test's own process, so it must not run in parallel.
 func TestAPauseDoesNotUseUpThePatternsTime(t *testing.T) {
@@ -15,7 +33,7 @@ func TestAPauseDoesNotUseUpThePatternsTime(t *testing.T) {
 	start, err := pause.StdinPipe()
 	testtool.Must(t, err)
 	testtool.Must(t, pause.Start())
-	ctx, cancel := withRunningLimit(t.Context(), matchLimit, errSlowMatch)
+	ctx, cancel := withRunningLimit(t.Context(), matchLimit, errSlowMatch, func() bool { return true })
 	defer cancel()
 	start.Close()
 	testtool.Must(t, pause.Wait())
