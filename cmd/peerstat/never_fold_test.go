@@ -29,6 +29,9 @@ func TestAFullMetricThatNeverFoldsRefusesOnlyNewSeries(t *testing.T) {
 		set := get[api.Answer](reader, "/v1/answer?metric=users&by=site&top=1000&window=10m").Sets["users"]
 		return len(set.Groups) == 2*each
 	})
+	for _, p := range n.nodes[:2] { // One that has yet to hear the total would take the new series, and then keep them.
+		eventually(t, "a writer knows that the metric is full", func() bool { return p.has("metric_full") })
+	}
 	for _, p := range n.nodes {
 		eventually(t, "new series are refused", func() bool {
 			code, text := p.do("POST", "/v1/readings", body(2*each, 3*each))

@@ -123,7 +123,7 @@ func TestWindowsOutliveADeployAndAScaleInOnBusyHosts(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const last = 14
-	f := deployOnBusyHosts(t, 0, 50, 8*time.Second)
+	f := deployOnBusyHosts(t, 0, 50, 2*scenario.StopWithin)
 	f.until(f.Deadline(last) + 2*time.Second)
 	ended, readers := 0, []int{1, 71, 95, 111, 123}
 	ask := node.Ask{Epoch: new(f.Base() + last), Window: (last - 2) * f.Length}

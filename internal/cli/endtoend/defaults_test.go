@@ -80,5 +80,6 @@ func TestTheCollectorsDefaultBatchIsCounted(t *testing.T) {
 	if code := postOTLP(collector, metric); code != http.StatusOK {
 		t.Fatal(code)
 	}
+	time.Sleep(15 * time.Second) // The epoch is final no sooner, and perhaps only after 25 of awaitTotal's 30 s.
 	a.awaitTotal(t, "n", batch)
 }

@@ -53,9 +53,10 @@ func TestASlowButLightGroup(t *testing.T) {
 }
 
 // foldingAgent returns the address of an agent with so many heavier and slower tenants that the one named slow is folded.
+// Its epochs are long, since a write that outlasts its epoch is refused.
 func foldingAgent(t *testing.T) string {
 	t.Helper()
-	address, _ := startAgent(t, append(loneAgent(t), "--epoch=2s")...)
+	address, _ := startAgent(t, append(loneAgent(t), "--epoch=5s")...)
 	writes := []api.Readings{tenant("slow", 1, 1, 9000)}
 	for i := range 19_000 {
 		writes = append(writes, tenant(fmt.Sprint("t", i), 1, 2+200/(i+1), 10))
