@@ -19,7 +19,7 @@ A process that has been paused for 250 ms asks three peers whether it has been r
 - On a dense host every close is such a pause, so a third of all writes asked, 4 s later.
 - A write that waited polled 500 times a second.
 
-Now the wait is put off once, and a long pause asks afresh at once. A strained node skips the question once a short pause is a second old, since a replacement would have waited it out and been heard.
+Now the wait is put off once. A strained node skips the question once a short pause is a second old, since a replacement would have waited it out and been heard.
 
 | 1,040 agents, eight epochs, one run each | Writes that waited: before; after | Still waiting at the close |
 | --- | --- | --- |
@@ -28,6 +28,17 @@ Now the wait is put off once, and a long pause asks afresh at once. A strained n
 
 Ending the polling alone changed nothing that the noise let us see. The 119 were in four epochs after a bad start, when every timer was over a second late.
 Such a node asks again after each answer, since it may have been replaced while that answer lay in its socket. That is not mended.
+
+**Asking afresh at once was a mistake.** In the runs above, a long pause also replaced the questions on their way, since their answers might be from before it. Where every timer ends such a pause, a node kept asking and was late with its own readings.
+The simulator's unequal day showed it. Now a node asks again only when the last questions have ended.
+
+| 24 simulated starts of 800 nodes | Not whole in epochs 9 and 10 |
+| --- | --- |
+| Before any change to the wait | 1 |
+| With questions replaced after each long pause | 15 |
+| Without that | 1 |
+
+The real agents were not run again.
 
 ## The start
 

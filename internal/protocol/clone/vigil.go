@@ -77,17 +77,14 @@ func (a *Arbiter) AskBeforeTaking(epoch int64) {
 	v.owed = false
 }
 
-// ask replaces any questions that are on their way.
+// ask must wait until the last questions have ended. A starved node that replaced them after each pause would never take an answer.
 func (a *Arbiter) ask() {
 	v := &a.vigil
-	for _, old := range v.asks {
-		old.Cancel()
-	}
 	nearest := a.host.Contacts.Adopters()
 	for _, p := range nearest {
 		v.until = max(v.until, a.now.Mono+a.listensFor()+a.host.Link.RoundTrip(p))
 	}
-	v.owed, v.asks, v.asksUntil, v.overtime = false, nil, v.until, false
+	v.asksUntil, v.overtime = v.until, false
 	for _, p := range nearest {
 		v.asks = append(v.asks, a.host.Link.Deliver(p, link.KindCheck, nil, link.Steady, v.until))
 	}
@@ -103,9 +100,6 @@ func (a *Arbiter) awaitClone(o *clone) {
 // A process that has been away leaves its epochs to a clone that does not answer, since their link may be all that has failed.
 func (a *Arbiter) stepVigil() time.Duration {
 	v, next := &a.vigil, clock.Never
-	if len(v.asks) > 0 && v.owed && v.long() && !a.stopping {
-		a.ask() // Any answer to those may be from before the pause.
-	}
 	v.asks = slices.DeleteFunc(v.asks, func(ask *link.Transfer) bool { return ask.Acked() || a.now.Mono >= v.asksUntil })
 	if len(v.asks) > 0 {
 		next = v.asksUntil
