@@ -23,6 +23,13 @@ With slow cores of 4, 8 and 30 times the cost, all of 24 answers were `partial`.
 
 A node that revises another's total has only some of its rolls, and took the nodes of the others for strays. Whole answers of a chain of seven were flagged. The checker caught it, since it also demands a cause for the flag. Such a maker now takes off the nodes whose rolls it lacks.
 
+## A stray's own answer
+
+In one such start a slow node said `converged`, 1 of 1. It had caught up with a peer before the fleet's first total, so its floors were empty. It then got no total, and heard no newcomer for two epochs, so its own total had no strays. Yet it had 75 live contacts.
+
+We first counted those contacts as strays. That made the answer `partial`, but it still expected 1 in a fleet that had agreed on 700, and the checker refused it.
+Now a strained newcomer shows no total while it had over twice as many contacts at the epoch's opening as it expects nodes. A node with CPU to spare is exempt, since the small side of a cut must answer.
+
 ## A fleet that replaces a machine every 12 s
 
 Nine answers in ten were `partial` in such a fleet of 20, though no node had vanished. It was simulated for 32 epochs in four regions.

@@ -35,6 +35,8 @@ type flight struct {
 	page          *own.Page
 	begun, closed bool
 	lanes         lanes
+	// contacts is how many live ones the node had when the epoch opened.
+	contacts int
 	// headline and own are the readings once they are frozen. The first call of own may take long, and may run beside the node.
 	headline *summary.Summary
 	own      func() *summary.Summary

@@ -84,6 +84,14 @@ func (n *Node) recallsMore(expected int) bool {
 	return n.members.Recalled.Nodes > 0 && !total.Majority(expected, n.members.Recalled.Nodes) && !n.members.HasFallen()
 }
 
+// knowsTooFew reports whether a starved newcomer had over twice as many contacts when a total's epoch opened as it expects nodes.
+// Its floors are then from before the fleet's first total, and it may hear nobody for epochs.
+func (n *Node) knowsTooFew(t *total.Total) bool {
+	f := n.calendar.flight(t.Epoch)
+	return n.link.Newcomer && n.link.Strained() && f != nil &&
+		f.contacts > 2*max(t.Expected, t.Counted+t.Idle, n.members.Fleet()) && !n.members.HasFallen()
+}
+
 // lacksNewcomers reports whether the fleet has heard from over a tenth more nodes than a total counts, some of which it may not expect.
 // A total of a fleet's first epoch counts no node, and goes by those that sit out.
 func (n *Node) lacksNewcomers(t *total.Total) bool {
