@@ -14,10 +14,13 @@ func TestThePackagedDocsLinkOnlyToWhatIsPackaged(t *testing.T) {
 	packaged := strings.Fields(run(t, "bash", "-c", list))
 	link, links := regexp.MustCompile(`\]\(([^)#:]+)[)#]`), 0
 	for _, page := range packaged {
+		if strings.HasPrefix(page, "journal/") || strings.HasPrefix(page, "docs/contributing/") {
+			t.Errorf("the packages have %s, which is for contributors", page)
+		}
 		if path.Ext(page) != ".md" {
 			continue
 		}
-		for _, found := range link.FindAllStringSubmatch(read(t, "../"+page), -1) {
+		for _, found := range link.FindAllStringSubmatch(run(t, "sed", "-E", "-f", "unlink.sed", "../"+page), -1) {
 			target := path.Join(path.Dir(page), found[1])
 			links++
 			if !slices.ContainsFunc(packaged, func(file string) bool { return file == target || strings.HasPrefix(file, target+"/") }) {

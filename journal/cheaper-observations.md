@@ -4,7 +4,7 @@
 
 In a profile of StatsD timers over 10,000 series, folding took 29%. A distribution folds after each 4,000 new series, and by Zipf's law the folded ones are soon back.
 
-Rates are thousands of events for each second of CPU, with the traffic of [the manual](../docs/performance.md#getting-readings-in-and-out), on a slower, shared Xeon. Each row adds to the one above.
+Rates are thousands of events for each second of CPU, with the traffic of [the manual](../docs/contributing/performance.md#getting-readings-in-and-out), on a slower, shared Xeon. Each row adds to the one above.
 There was one alternating run, and two for StatsD. All totals were exact, and all bounds held.
 
 | After | StatsD timers | nginx lines | HTTP with observations |

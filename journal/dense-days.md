@@ -1,6 +1,6 @@
 # The dense days, and timings against earlier commits
 
-These are real agents. [Performance](../docs/performance.md#the-dense-day) describes the day, and has the latest runs. [Replacing the engine](replacing-the-engine.md#the-dense-days) has the first ones.
+These are real agents. [Performance](../docs/contributing/performance.md#the-dense-day) describes the day, and has the latest runs. [Replacing the engine](replacing-the-engine.md#the-dense-days) has the first ones.
 
 ## On 40 machines, up to 78fb152
 
@@ -80,7 +80,7 @@ Twelve agents also read the labelled counters of each epoch, 9 s after its close
 The question is whether 20,000 real agents still hold on the dense day, now that each keeps a roster, syncs a log and settles its rows, and whether their windows are exact after a power cut and a healed partition.
 One 32-core machine ran 1,000 labelled agents at 50 to 90% busy, with up to 900 waiting for its one disk at once. It cannot hold 20,000, cut one machine's power, or show blocks of regions on separate hosts. The run takes the day's usual 16 machines, so that it compares with 25870f5's.
 
-We made one run, at b6dd990, and [Performance](../docs/performance.md#the-dense-day) has its table.
+We made one run, at b6dd990, and [Performance](../docs/contributing/performance.md#the-dense-day) has its table.
 
 **Windows were exact.** Three minutes of the day equalled the drivers' sums. The fourth was 124,627 short of what they tried, of which 116,855 had been refused, and the rest is within the writes that got no reply.
 After the power cut and the partition, the window had all 156,238 confirmed writes once. 466 of those receipts did not say `saved`. Reading it took 1.1 to 5.8 s.

@@ -2,7 +2,7 @@
 
 The rule was: the fastest that keeps all five promises. All ran on the same simulated days, with
 `peerstat-lab bench --engine E --day D --nodes 1000 --seed 1 --epochs 8`. Cells give the wait at p99 and the mean bytes per node and epoch. The
-coalescence rows are from the commit at which the choice was made (508f6c5); docs/performance.md has the current ones.
+coalescence rows are from the commit at which the choice was made (508f6c5); docs/contributing/performance.md has the current ones.
 
 | engine | ordinary | 10% loss | bad | promises |
 | --- | --- | --- | --- | --- |

@@ -72,7 +72,7 @@ The agent is held to 30 MB, so the few fields are read with `protowire`. The tes
 
 Through net/http one core made 39,000 to 43,000 decisions a second, against a target of 50,000. The gate was under 2% of a profile, the kernel 45%, and most of the rest net/http's work on each request.
 So `httpapi/decisions.go` takes over a connection that has asked for sixteen decisions in a row, and hands it back at anything else.
-[The manual](../docs/performance.md#rate-limits) has the figures, beside Gubernator's.
+[The manual](../docs/contributing/performance.md#rate-limits) has the figures, beside Gubernator's.
 
 ## The live answer's wait
 
@@ -89,7 +89,7 @@ Behind the queue, messages with spare copies gave 0.96 to 1.96, so short ones no
 
 ## Accuracy
 
-[The manual](../docs/performance.md#rate-limits) has the table. The first run on real agents had calm minutes of 0.85 to 1.16, even for a key on one node. Its cores were also compiling, and the driver dated requests by when they were due.
+[The manual](../docs/contributing/performance.md#rate-limits) has the table. The first run on real agents had calm minutes of 0.85 to 1.16, even for a key on one node. Its cores were also compiling, and the driver dated requests by when they were due.
 It now dates them as they leave, and counts the late ones. With none late, the same seed gave 0.97 to 1.04.
 
 With the real day's cuts, pauses and crashes on top, twelve nodes miss several goals: minutes of 0.64 to 1.33, and 30% denied of a compliant key in a cut site of two nodes.

@@ -2,7 +2,7 @@
 
 These were built on `a9e0ddc9`. **Only the keepers' step is in the product.** Speed waits until no known bug loses data, and one still does.
 
-Each row adds to those above it. A cell is the range of three alternating runs on two cores of a virtual EPYC, with other loads on its other cores. The traffic is [the manual's](../docs/performance.md#getting-readings-in-and-out).
+Each row adds to those above it. A cell is the range of three alternating runs on two cores of a virtual EPYC, with other loads on its other cores. The traffic is [the manual's](../docs/contributing/performance.md#getting-readings-in-and-out).
 
 ## A day's graph of 1,000 series, at a step of a minute
 

@@ -51,4 +51,4 @@ ended on 48 of 60, and a region behind a gateway on 100 of 130. Eight nodes sent
 minute of loss and 13.3 KB half a minute after it. In five epochs of a rolling deploy that
 stopped 20 of 200 nodes in each, 87 processes lost counts that they had confirmed.
 
-`git show 49d829f:docs/performance.md` has all its figures. These plots show its [wait](images/wait.png) and [bytes](images/bytes.png) beside the earlier engines'; their data and script are in `lab/plots` at c5aead8.
+`git show 49d829f:docs/contributing/performance.md` has all its figures. These plots show its [wait](images/wait.png) and [bytes](images/bytes.png) beside the earlier engines'; their data and script are in `lab/plots` at c5aead8.

@@ -2,7 +2,7 @@
 
 Decoding took 70% of a request of 1,000 writes, and each input built, checked and hashed a series' labels for every reading.
 Now `lookup.Table` finds a series by the bytes that its sender wrote. It gives a `summary.Ref`, which is checked once and remembers its cell.
-That place is only a hint, which each write verifies, so no fold or close has anything to reset. [The manual](../docs/performance.md#getting-readings-in-and-out) has the results.
+That place is only a hint, which each write verifies, so no fold or close has anything to reset. [The manual](../docs/contributing/performance.md#getting-readings-in-and-out) has the results.
 
 ## Each change's gain
 

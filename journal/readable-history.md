@@ -83,7 +83,7 @@ In `BenchmarkOneCustomer` the selection takes 3 µs among 50 series, and 6 among
 
 ## What is not met
 
-[Performance](../docs/performance.md#a-cdns-history) has the figures.
+[Performance](../docs/contributing/performance.md#a-cdns-history) has the figures.
 
 - **A month's dashboard** is 720 hours for each of 14 queries. Two fifths of its CPU go into counting the nodes of each hour's 360 epochs again, since the fleet's hour is compared with the history's on every read. The stored month's hours owe nearly all their epochs, which overstates that.
 - **A window that runs up to the present** has up to 18 single epochs, which holders must decode. On saturated cores that takes seconds.

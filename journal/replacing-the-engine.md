@@ -1,6 +1,6 @@
 # Replacing the engine
 
-`rollcall` replaced `coalesce`, the engine of c5aead8, at 3c7d5e8. [The design](../docs/design.md) describes the result.
+`rollcall` replaced `coalesce`, the engine of c5aead8, at 3c7d5e8. [The design](../docs/contributing/design.md) describes the result.
 Its three main choices have their own entries: [parents](parents-and-rolls.md), [rolls](how-rolls-travel.md) and [the allowance](one-allowance.md).
 
 ## The problem

@@ -4,7 +4,7 @@
 
 Whatever missed the live answer was gone. With nginx on 30 nodes, a 40 s cut lost 7% of the requests from one side's windows and 27% from the other's.
 The cure had to count nothing twice through crashes, clones and restored disks, take a node that was away for days, cost about 1 KB a node and epoch, and leave the live answer alone.
-[The design](../docs/design.md#settlement) describes what was built. Unless it says otherwise, a figure here is simulated.
+[The design](../docs/contributing/design.md#settlement) describes what was built. Unless it says otherwise, a figure here is simulated.
 
 ## The rule
 
@@ -45,7 +45,7 @@ One other node was too few. About 1% of random schedules lost two disks within a
 The five-minute batch was expected to save 105 bytes, and saved about 40. Requests to one peer already shared datagrams, and a batch needs fragments.
 Three keepers for a group in place of five would have saved about 100. That was not tried, since they hold the only copies of each region's last 28 days.
 
-With groups taking turns and the other changes since, `bench --nodes NODES --warmup 9 --epochs 30 --seed 1` gave these, and [Performance](../docs/performance.md#settlement) has the latest. Fleets of under 40 nodes stay above 1 KB. There each node keeps nearly every shelf.
+With groups taking turns and the other changes since, `bench --nodes NODES --warmup 9 --epochs 30 --seed 1` gave these, and [Performance](../docs/contributing/performance.md#settlement) has the latest. Fleets of under 40 nodes stay above 1 KB. There each node keeps nearly every shelf.
 
 | Day | Nodes | Mean, KB an epoch | Busiest |
 | --- | --: | --: | --: |

@@ -77,5 +77,5 @@ These smaller changes stayed:
 
 ## What is left
 
-[Performance](../docs/performance.md#promises-under-simulated-faults) has the present count of seeds that fail. The stall's busiest node is about at its ceiling on average, so nearly half of all seeds are over it.
+[Performance](../docs/contributing/performance.md#promises-under-simulated-faults) has the present count of seeds that fail. The stall's busiest node is about at its ceiling on average, so nearly half of all seeds are over it.
 Two waves of totals to 15 children and their acknowledgements alone take 65 KB. To get clear, every level needs half the children, and the latecomers then have more levels to climb.

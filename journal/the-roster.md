@@ -7,7 +7,7 @@ and `recall` had a second account of who was missing, with watchers of its own. 
 - After two waves in which half of a fleet crashed and was replaced, the rest took itself for a minority for good.
 - After a deploy, `missing` said of crashed nodes that they had stopped cleanly.
 
-Each correction had patched one way in which a count loses who is in it. So the names are now kept, and the counts derived. [The design](../docs/design.md#the-roster) describes the result.
+Each correction had patched one way in which a count loses who is in it. So the names are now kept, and the counts derived. [The design](../docs/contributing/design.md#the-roster) describes the result.
 
 ## Why not simpler
 

@@ -42,7 +42,7 @@ a majority of regions seals one, and a seal doubles its weight. That replaced th
 ## What is not solved
 
 The liveness half was meant to be one rule. It is eleven, each with a script that is meant to fail without it (since f794e8e the one for floods does not), and [overload](overload-and-narrow-links.md) added two more conditions.
-Promise 3 still breaks in rare schedules, and the busiest node misses its target threefold or more; [the manual](../docs/performance.md) has the counts.
+Promise 3 still breaks in rare schedules, and the busiest node misses its target threefold or more; [the manual](../docs/contributing/performance.md) has the counts.
 The bytes are those of roots and stand-ins that answer every region's polls, votes and offers. For mute roots they were mostly envelopes (177 KB),
 revisions (153 KB) and whole totals (94 KB), of 619 KB.
 

@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says who found the bug, how it showed, its cause and its test. The [known issues](../../docs/known-issues.md) list those that are still open.
+Each entry says who found the bug, how it showed, its cause and its test. The [known issues](../../docs/known-issues.md) list those that are still open. [How often they showed](how-often-the-known-issues-showed.md) has their evidence.
 
 ## Open with no test
 

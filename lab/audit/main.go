@@ -1,6 +1,6 @@
 // Command audit checks Peerstat's promises from outside. "audit run" records what the clients of
 // real agents send and get while faults strike, and "audit check" tests such a record.
-// It imports nothing of Peerstat but the launcher, which knows only the command line. See docs/audit.md.
+// It imports nothing of Peerstat but the launcher, which knows only the command line. See docs/contributing/audit.md.
 package main
 
 import (

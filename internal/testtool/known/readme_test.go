@@ -14,8 +14,8 @@ import (
 
 var root = os.DirFS("../../..")
 
-// An entry opens with its title in bold, and a line of the README is that title alone.
-const entry, line = `(?m)^- \*\*(.+?)\.\*\*`, `(?m)^- (.+)\.$`
+// An entry is a row of trigger, effect and remedy, whose effect opens with the title in bold. Other pages have the title in bold anywhere.
+const entry, bold = `(?m)^\| [^|]+ \| \*\*(.+?)\.\*\*[^|]* \| [^|]+ \|$`, `\*\*(.+?)\.\*\*`
 
 // titles returns those that a page has from one heading to another, or to its end.
 func titles(t *testing.T, page, from, to, pattern string) map[string]bool {
@@ -32,7 +32,7 @@ func titles(t *testing.T, page, from, to, pattern string) map[string]bool {
 
 func TestTheReadmeHasEachIssueThatGivesAWrongAnswerOrLosesData(t *testing.T) {
 	worst := titles(t, "docs/known-issues.md", "# Known issues", "## Late or short answers", entry)
-	if listed := titles(t, "README.md", "## Known issues", "## Documentation", line); !maps.Equal(listed, worst) {
+	if listed := titles(t, "README.md", "## Known issues", "## Documentation", bold); !maps.Equal(listed, worst) {
 		t.Errorf("the README lists\n%s\n\nand docs/known-issues.md\n%s", lines(listed), lines(worst))
 	}
 }
@@ -44,7 +44,7 @@ func TestTheManualListsExactlyTheIssuesThatHaveTests(t *testing.T) {
 }
 
 func TestTheManualStatesEachLimitThatHasATest(t *testing.T) {
-	listed := titles(t, "docs/limits.md", "# Limits", "# ", `\*\*(.+?)\.\*\*`)
+	listed := titles(t, "docs/limits.md", "# Limits", "# ", bold)
 	for title := range testedBy(t, "Limit") {
 		if !listed[title] {
 			t.Errorf("docs/limits.md lacks %q", title)

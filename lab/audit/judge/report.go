@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 )
 
-// Promise is one thing that the documents promise. docs/audit.md sums them up.
+// Promise is one thing that the documents promise. docs/contributing/audit.md sums them up.
 type Promise string
 
 // The promises.
