@@ -8,6 +8,7 @@
 //   - Rolls say who is up. Other news rides on the engine's offers and totals (rider.go), and digests show what that has missed (exchange.go).
 //   - Offers take each block's tally to the maker, which puts a census into the total (census.go). No key goes further than its block.
 //   - Every node keeps the last census as floors (floor.go, sync.go). A count falls only by a copy that has had that many names.
+//   - At each close, every copy is checked against the last total of a majority (review.go).
 //   - In a fleet of many regions it keeps those of only a few, and one for the fleet (wide.go, line.go). Totals then also say who carries its zone (zones.go).
 //   - Lists of nodes are fetched from the blocks (query.go).
 //
@@ -318,74 +319,6 @@ func (r *Roster) Advance(closed int64, previous *total.Total) {
 	}
 	r.followFloors()
 	r.dropCopies()
-}
-
-func (r *Roster) settle(v *view) {
-	epoch := v.total.Epoch
-	r.settled = epoch
-	r.exchanges.owed = r.exchanges.owed || !r.home.isWhole() && (uint64(epoch)+r.self.Node)%compareEpochs == 0
-	for _, h := range r.blocks {
-		count := total.CountIn(v.census, r.of(h.region()).Name)
-		if !v.shows(count.Name) {
-			h.behind = h.behind || h == r.home && v.total.Counted > 0
-			continue
-		}
-		row := total.RowIn(v.rows, count.Name)
-		if row.Leaving > 0 && row.Leaving == count.Expected && row.Leaving == r.tallyOf(h, epoch).expected {
-			h.leaveAll(epoch) // Nobody stays to tell a keeper that has missed it.
-		}
-		// A copy abroad cannot see who of a present region is in the total, and word of a restart is sent only once.
-		blind := h != r.home && !r.isSmall && h.isWhole() && row.Present() > 0
-		if blind && r.tallyOf(h, epoch).stopped > count.Stopped {
-			h.doubtStops(epoch)
-		}
-		excess := r.tallyOf(h, epoch).expected - count.Expected
-		agrees := excess == 0 || excess > 0 && excess <= h.backSince(epoch)
-		if sum := r.of(h.region()).Fingerprint; h.version == 0 && sum != 0 {
-			agrees = agrees && sum == r.tallyOf(h, epoch).fingerprint
-		}
-		if h != r.home && !r.isSmall && row.Present() == 0 && r.tallyOf(h, epoch).stopped < count.Stopped && !h.hasWordSince(h.present) {
-			agrees = false // It has missed a stop, and its count would outvote the copies that have not.
-		}
-		if !h.isWhole() {
-			agrees = h.rolled >= epoch && h.met >= epoch && !h.behind
-		}
-		// A copy abroad could agree with a count that it has supplied itself, and newcomers with that of the nodes that they have yet to hear of.
-		follows := r.isShared(h) && h.isWhole() && h.version == epoch-1 && !h.behind && r.home.rolled >= epoch
-		if follows || agrees && (h == r.home && (row.Counted > 0 || h.version > 0) || r.isSmall || h.present < r.closeOf(epoch) && h.kept >= epoch-1) {
-			h.version = epoch
-		}
-		limit := 0
-		if h == r.home && h.rolled >= epoch && !h.behind && !v.strangers {
-			limit = r.silentEpochs()
-		} else if h != r.home && row.Present() > 0 && !v.strangers {
-			h.prolong()
-		}
-		h.age(epoch, int32(limit), blind, func(e *entry) {
-			if e.isTombstone() || r.isSmall {
-				r.makeDue(e, epoch+1)
-			}
-		})
-		if row.Present() > 0 && !v.strangers && !blind {
-			h.ageStops(epoch, r.silentEpochs(), func(e *entry) { r.makeDue(e, epoch+1) })
-		}
-		// A forgotten node that is back takes the place of one that was kept.
-		if o := h.obeyed; limit > 0 && o.keep > 0 && o.closed+remembers(r.host.Epochs) > r.closeOf(epoch) {
-			h.forget(h.epochOf(o.closed), o.keep, o.absent, func(e *entry) { r.makeDue(e, epoch+1) })
-		}
-		// Only a copy that sees the rolls has the stamps that bound a horizon. The others get theirs from it.
-		if limit > 0 && agrees || count.Expected == 0 {
-			h.expire(epoch)
-		}
-		// A copy that still differs after an exchange keeps its say, or a stale one abroad would confirm its own count for good.
-		differs := !agrees && (count.Held <= stopMisses || !h.isWhole())
-		if differs && (follows || h == r.home && h.isWhole() && h.version < epoch-1) && v.total.Counted > 0 {
-			differs, r.exchanges.owed = false, true
-		}
-		isLost := h == r.home && h.rolled < epoch || differs
-		isLost = isLost && v.total.Counted > 0 // A large fleet's first total tells no rolls.
-		h.behind = h.behind || isLost && (h == r.home || r.isSmall) || r.isSmall && h.expired(epoch) > smallFleet
-	}
 }
 
 // undate is for a clock that has gone back, or saved state that may be from one that was ahead.
