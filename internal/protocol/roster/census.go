@@ -520,8 +520,9 @@ func (r *Roster) judgeRoll(o *round, v *view) {
 		return
 	}
 	s := o.rolls[len(o.rolls)-1]
-	if s.row, s.hasRow = total.RowIn(v.rows, r.host.Region), v.shows(r.host.Region); s.keys > 0 && r.isWhole(s) {
-		r.home.rolled = max(r.home.rolled, o.epoch)
+	if s.row, s.hasRow = total.RowIn(v.rows, r.host.Region), v.shows(r.host.Region); s.keys > 0 && r.isWhole(s) && o.epoch >= r.home.rolled {
+		f := r.of(r.self.Region)
+		r.home.rolled, r.home.sawNearlyAll = o.epoch, f.Lacking == 0 && total.NearlyAll(s.row.Present(), f.Expected)
 	}
 }
 

@@ -104,6 +104,8 @@ type held struct {
 	version, rolled int64
 	// met is the last epoch in which a rider came from another node of the block. The top of a large region may get none.
 	met int64
+	// sawNearlyAll is set if the total of the epoch rolled had nearly all of the region, and the census had the names of the rest.
+	sawNearlyAll bool
 	// behind is set if it may have missed something that no digest will show.
 	behind bool
 	// savedAt is when it was saved, if it is from disk, and savedWith its floor's fingerprint then.
@@ -282,11 +284,15 @@ func (r *Roster) hasAllNames(h *held) bool {
 // lacksOlderNames reports whether a copy that has never been right has too few of the names that its region's floor counts.
 func (r *Roster) lacksOlderNames(h *held) bool { return h.version == 0 && !r.hasAllNames(h) }
 
-// shareOf returns how many of its region's floor a block is sure to have.
+// shareOf returns how many of its region's floor a copy must have had. No census gives the size of a large region's block.
+// Three quarters of the mean will do, but by chance a few blocks are smaller. A roll of nearly all of the region shows that.
 func (r *Roster) shareOf(h *held) int {
 	floor := places(r.of(h.region()).Count)
-	if h.isWhole() {
+	switch {
+	case h.isWhole():
 		return floor
+	case h.sawNearlyAll:
+		return 0
 	}
 	return floor >> h.prefix.Depth() * 3 / 4
 }

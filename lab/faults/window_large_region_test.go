@@ -1,0 +1,47 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"peerstat/internal/base/ident"
+	"peerstat/internal/protocol/roster"
+	"peerstat/internal/testtool"
+	"peerstat/lab/scenario"
+	"peerstat/lab/sim"
+)
+
+// startWithASmallBlock returns the writers of one region whose roster is sharded, and the machines of a block that has 70% of the mean.
+// Among the 640 blocks of 100,000 nodes, one as a rule has under 75%.
+func startWithASmallBlock(t *testing.T) (w *writers, block []int) {
+	const nodes = 1040
+	s, depth := inRegions(t, lossy, nodes), roster.BlockDepth(nodes)
+	small := ident.Of(s.RegionName(nodes-1), s.Nodes[nodes-1].Name).Prefix(depth)
+	for m := nodes - 1; m >= 0; m-- {
+		for len(block) == nodes>>depth*7/10 && small.Has(ident.Of(s.RegionName(m), s.Nodes[m].Name)) {
+			s.Nodes[m].Name += "x"
+		}
+		if small.Has(ident.Of(s.RegionName(m), s.Nodes[m].Name)) {
+			block = append(block, m)
+		}
+	}
+	w = &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true, NoContacts: true, Cores: 2}), map[int64]int{}}
+	w.until(w.midway(1))
+	return w, block
+}
+
+func TestALargeRegionWithASmallBlockTurnsFinalUnlessANodeIsCutOff(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	w, block := startWithASmallBlock(t)
+	calm := w.writeFor(2 * time.Minute)
+	heal := w.Cut(scenario.Nodes(block[0]))
+	cut := w.writeFor(time.Minute)
+	w.writeFor(2 * time.Minute)
+	w.expectFinal(calm, 2*time.Minute, 0)
+	if r, lacks := w.read(cut, time.Minute); r.Final || lacks == 0 || r.Window.Debts.Count() != 1 {
+		t.Errorf("a node is cut off, and the minute lacks %d writes and waits for %+v (final: %v)", lacks, r.Window.Debts, r.Final)
+	}
+	heal()
+	w.expectFinal(w.writeFor(2*time.Minute)-2*time.Minute, 4*time.Minute, 0)
+}
