@@ -130,7 +130,18 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 }
 
 // check completes the query from the flags that need parsing.
-func (o *answerOptions) check() (err error) {
+func (o *answerOptions) check() error {
+	if err := o.parseFractions(); err != nil {
+		return err
+	}
+	if err := o.parseSelection(); err != nil {
+		return err
+	}
+	return o.conflict()
+}
+
+// parseFractions reads the flags that take a quantile or a share.
+func (o *answerOptions) parseFractions() (err error) {
 	for _, text := range o.quantiles {
 		q, err := query.Fraction(text)
 		if err != nil {
@@ -161,6 +172,11 @@ func (o *answerOptions) check() (err error) {
 		}
 		o.query.Sort = &sort
 	}
+	return nil
+}
+
+// parseSelection reads the flags that choose series and times, by the same rules as the agent.
+func (o *answerOptions) parseSelection() (err error) {
 	values := url.Values{"by": o.by, "match": o.match, "metric": o.query.Metrics, "settled": {strconv.FormatBool(o.settled)}}
 	if none, err := query.ParseDuration(o.window); o.window != "" && (err != nil || none != 0) {
 		values.Set("window", o.window)
@@ -178,6 +194,11 @@ func (o *answerOptions) check() (err error) {
 	o.query.Start, o.query.Month, o.query.Zone = client.Start(o.start), client.Month(o.month), o.tz
 	o.query.By, o.query.ByRegion, o.query.Match = o.shown.By, o.shown.ByRegion, o.shown.Matchers()
 	o.query.OfCounted = o.coverageOf == "counted"
+	return nil
+}
+
+// conflict returns an error if the flags, once parsed, make no sense together.
+func (o *answerOptions) conflict() error {
 	switch {
 	case !o.query.OfCounted && o.coverageOf != "expected":
 		return fmt.Errorf("--coverage-of takes expected or counted, not %q", o.coverageOf)

@@ -127,6 +127,37 @@ func (q *Query) set(name, text string) (err error) {
 		err = q.addBy(text)
 	case "match":
 		err = q.addMatch(text)
+	case "settled":
+		var settled bool
+		settled, err = boolean(text)
+		q.Live = !settled
+	case "limit":
+		q.Limit, err = positive(text)
+	case "sort":
+		if q.SortByTail = text == "tail"; !q.SortByTail {
+			q.Sort, err = quantile(text, ", or tail")
+		}
+	case "tail":
+		q.Tail, err = quantile(text, "")
+	case "top":
+		q.Top, err = positive(text)
+	case "region_counts":
+		q.RegionCounts, err = boolean(text)
+	case "held_only":
+		q.HeldOnly, err = boolean(text)
+	case "safe":
+		q.Safe, err = boolean(text)
+	case "own":
+		q.Own, err = boolean(text)
+	default:
+		err = q.setTime(name, text)
+	}
+	return err
+}
+
+// setTime takes the parameters that say which epochs are read, and how long to wait for them.
+func (q *Query) setTime(name, text string) (err error) {
+	switch name {
 	case "epoch":
 		q.Epoch, err = epochNumber(text)
 	case "after":
@@ -155,28 +186,6 @@ func (q *Query) set(name, text string) (err error) {
 		if q.Step, err = ParseDuration(text); err != nil || q.Step <= 0 || q.Step > MaxWindow || q.Step%time.Minute != 0 {
 			return errors.New("want whole minutes, such as 1m, 1h or 1d")
 		}
-	case "settled":
-		var settled bool
-		settled, err = boolean(text)
-		q.Live = !settled
-	case "limit":
-		q.Limit, err = positive(text)
-	case "sort":
-		if q.SortByTail = text == "tail"; !q.SortByTail {
-			q.Sort, err = quantile(text, ", or tail")
-		}
-	case "tail":
-		q.Tail, err = quantile(text, "")
-	case "top":
-		q.Top, err = positive(text)
-	case "region_counts":
-		q.RegionCounts, err = boolean(text)
-	case "held_only":
-		q.HeldOnly, err = boolean(text)
-	case "safe":
-		q.Safe, err = boolean(text)
-	case "own":
-		q.Own, err = boolean(text)
 	}
 	return err
 }

@@ -413,6 +413,17 @@ func (b *Book) learn(rows []settle.Row) {
 	if len(later) > 0 {
 		b.fallBehind()
 	}
+	b.learnMarks(marks)
+	for _, all := range registers {
+		b.feeders.adopt(b.withoutLostWrites(all))
+	}
+	b.heedMoves(marks)
+	b.heedGuesses(marks)
+}
+
+// learnMarks sorts the marks of earlier processes, the newest first, and takes the feeders' positions and memos from them.
+func (b *Book) learnMarks(marks []signed) {
+	c := &b.check
 	slices.SortStableFunc(marks, func(a, b signed) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	for _, m := range marks {
 		if u := &b.feeders.unchecked; hasWrites(m.Mark) && u.isUnknown(m.row.Boot, m.Epoch) {
@@ -429,11 +440,6 @@ func (b *Book) learn(rows []settle.Row) {
 			c.handedOver = slices.Concat(c.handedOver, m.State)
 		}
 	}
-	for _, all := range registers {
-		b.feeders.adopt(b.withoutLostWrites(all))
-	}
-	b.heedMoves(marks)
-	b.heedGuesses(marks)
 }
 
 func mayLackMarks(row *body.Body) bool { return row.MarksAreFull() || len(row.Marks()) > MaxFeeders }

@@ -289,31 +289,7 @@ func (b *Book) review(rows []settle.Row) {
 		if t.Disk == 0 || t.Disk == n.own.Disk || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Disk == t.Disk }) {
 			continue
 		}
-		// An ephemeral process whose log this one has is not written off. It is awaited until the roster shows that none ran after it.
-		isBack := t.Ephemeral && !t.Ended && t.Last > ended && len(later) == 0 && b.hasLogOf(t) && !n.hasGivenUp(t.Disk, t.Last)
-		switch b.coverAround(t); {
-		case isGivenUp(bodies, t):
-			b.waive(t.Disk, t.Last)
-		case isBack && !b.host.Names.Knows(b.open-1):
-			b.await(t.Disk, t.Last, true)
-		case t.Ended || n.lived.had(t.Disk, t.Last) || t.Seat != 0 && (t.Seat == n.own.Seat || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Seat == t.Seat })):
-			b.waive(t.Disk, t.Last)
-			switch {
-			case t.Ended || t.Last <= ended:
-			case isBack && b.makeUpFor(t, true):
-				n.givenUp = append(n.givenUp, namesake{disk: t.Disk, last: n.lived.until + unsavedEpochs})
-			case t.Ephemeral && !n.hasGivenUp(t.Disk, t.Last): // What it had not delivered has gone with it.
-				b.giveUp(t.Disk, t.Last, t.Last)
-			case !t.Ephemeral && b.hasLogOf(t) && n.lived.hadAll(later):
-				b.makeUpFor(t, len(later) == 0)
-			case !t.Ephemeral && len(later) == 0:
-				b.disownEpochsAfter(t)
-			}
-		case t.Last <= ended:
-			b.waive(t.Disk, ended)
-		default:
-			b.await(t.Disk, t.Last, t.Ephemeral)
-		}
+		b.awaitOrWaive(t, later, bodies, ended)
 	}
 	claims := slices.DeleteFunc(unwaived(bodies), func(c claimed) bool { return c.First <= ended })
 	for _, c := range claims { // The awaited one's own rows may be older than any that were read.
@@ -327,6 +303,37 @@ func (b *Book) review(rows []settle.Row) {
 		b.await(0, n.ran, b.host.Ephemeral)
 	}
 	b.saveTenure()
+}
+
+// awaitOrWaive decides what to do about the latest process of another disk. The later tenures began after it,
+// and all processes up to the epoch ended are known to be over.
+func (b *Book) awaitOrWaive(t body.Tenure, later []body.Tenure, bodies []*body.Body, ended int64) {
+	n := &b.namesakes
+	// An ephemeral process whose log this one has is not written off. It is awaited until the roster shows that none ran after it.
+	isBack := t.Ephemeral && !t.Ended && t.Last > ended && len(later) == 0 && b.hasLogOf(t) && !n.hasGivenUp(t.Disk, t.Last)
+	switch b.coverAround(t); {
+	case isGivenUp(bodies, t):
+		b.waive(t.Disk, t.Last)
+	case isBack && !b.host.Names.Knows(b.open-1):
+		b.await(t.Disk, t.Last, true)
+	case t.Ended || n.lived.had(t.Disk, t.Last) || t.Seat != 0 && (t.Seat == n.own.Seat || slices.ContainsFunc(later, func(o body.Tenure) bool { return o.Seat == t.Seat })):
+		b.waive(t.Disk, t.Last)
+		switch {
+		case t.Ended || t.Last <= ended:
+		case isBack && b.makeUpFor(t, true):
+			n.givenUp = append(n.givenUp, namesake{disk: t.Disk, last: n.lived.until + unsavedEpochs})
+		case t.Ephemeral && !n.hasGivenUp(t.Disk, t.Last): // What it had not delivered has gone with it.
+			b.giveUp(t.Disk, t.Last, t.Last)
+		case !t.Ephemeral && b.hasLogOf(t) && n.lived.hadAll(later):
+			b.makeUpFor(t, len(later) == 0)
+		case !t.Ephemeral && len(later) == 0:
+			b.disownEpochsAfter(t)
+		}
+	case t.Last <= ended:
+		b.waive(t.Disk, ended)
+	default:
+		b.await(t.Disk, t.Last, t.Ephemeral)
+	}
 }
 
 // coverAround covers the vacant ids since a process of another disk crashed, which may have been the only node to speak for them.

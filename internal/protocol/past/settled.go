@@ -329,14 +329,18 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	f.StripesDiffer = slices.ContainsFunc(pieces, func(c piece) bool { return c.live.StripesDiffer })
 	f.await(debts, known.old)
 	f.takeRows(known.answers, fleet.Counted) // An answer that counts fewer nodes than the window has been healed since.
-	// An answer that has not healed may know of nodes that the keepers do not, or doubt that it has them all.
-	f.Partial = f.Partial || slices.ContainsFunc(known.answers, func(a Answer) bool {
-		return a.Partial && a.Counted >= fleet.Counted && (a.Counted < a.Expects && a.Expects > fleet.MostExpected || total.NearlyAll(a.Counted, a.Expects))
-	})
+	f.Partial = f.Partial || anyDoubts(known.answers, fleet)
 	if ask.ByRegion {
 		err = f.addRegions(ask, fleet.Census, regions, names)
 	}
 	return f, err
+}
+
+// anyDoubts reports whether a live answer that has not healed knows of nodes that the window's keepers do not, or doubts that it has them all.
+func anyDoubts(answers []Answer, w *summary.Window) bool {
+	return slices.ContainsFunc(answers, func(a Answer) bool {
+		return a.Partial && a.Counted >= w.Counted && (a.Counted < a.Expects && a.Expects > w.MostExpected || total.NearlyAll(a.Counted, a.Expects))
+	})
 }
 
 // Join adds up windows that have been read. They lie in the ask's span, and do not overlap.

@@ -105,49 +105,7 @@ func (s *Service) stepSearch(w *search) {
 	if w.waiters == nil || w.fetching != nil && !w.fetching.slow {
 		return
 	}
-	n := 1
-	if w.stage == History {
-		n = w.shelf.copies()
-	}
-	var former []link.Peer // Keepers that have declined may have been unable to give their stand-ins the rows.
-	nearest := func(skipSlow bool) []link.Peer {
-		peers, _ := s.choose(w.shelf, n, w.known, func(p link.Peer) bool {
-			if a := s.passed[p]; a != nil && a.declined {
-				former = append(former, p)
-			}
-			c := w.candidate(p)
-			return c != nil && (c.failed || c.slow && skipSlow)
-		})
-		return peers
-	}
-	keepers := nearest(w.stage < History)
-	if len(keepers) == 0 && (w.stage < History || s.Fleet() <= 1) {
-		keepers = []link.Peer{s.Link.Self()}
-	}
-	if w.stage == History {
-		if s.isAiling() {
-			former = append(former, s.Link.Self())
-		}
-		keepers = append(keepers, slices.DeleteFunc(former, w.hasFailed)...)
-	}
-	var best *candidate
-	waiting, late := false, false
-	for _, p := range keepers {
-		if w.candidate(p) == nil {
-			s.weigh(w, p)
-		}
-		c := w.candidate(p)
-		waiting, late = waiting || !c.replied && !c.slow, late || !c.replied
-		if best == nil && c.replied && !c.failed {
-			best = c
-		}
-	}
-	for _, c := range w.asked { // One that is no longer a keeper may have rows that the new ones have yet to get.
-		waiting = waiting || w.asksWidely() && !c.replied && !c.slow && !c.failed
-		if best != nil && !c.failed && c.beats(best) {
-			best = c
-		}
-	}
+	best, waiting, late := s.bestReply(w, s.keepersToAsk(w))
 	if waiting || best == nil || best == w.fetching {
 		return
 	}
@@ -156,7 +114,8 @@ func (s *Service) stepSearch(w *search) {
 		return
 	}
 	if late && best.weight == 0 { // A slow one may have the only rows. Those that would replace it are asked meanwhile, since they may be silent too.
-		for _, p := range nearest(true) {
+		standIns, _ := s.nearestKnown(w, true)
+		for _, p := range standIns {
 			if w.candidate(p) == nil {
 				s.weigh(w, p)
 			}
@@ -174,6 +133,60 @@ func (s *Service) stepSearch(w *search) {
 		s.reads.hints[w.shelf] = hint{best.Peer, s.Now.Mono}
 	}
 	s.fetch(w, best)
+}
+
+// nearestKnown returns the nearest nodes that a search knows of and that have not failed, and those passed over because they declined to keep the shelf.
+func (s *Service) nearestKnown(w *search, skipSlow bool) (nearest, declined []link.Peer) {
+	n := 1
+	if w.stage == History {
+		n = w.shelf.copies()
+	}
+	nearest, _ = s.choose(w.shelf, n, w.known, func(p link.Peer) bool {
+		if a := s.passed[p]; a != nil && a.declined {
+			declined = append(declined, p)
+		}
+		c := w.candidate(p)
+		return c != nil && (c.failed || c.slow && skipSlow)
+	})
+	return nearest, declined
+}
+
+// keepersToAsk returns the nodes whose replies a search needs. At History that includes keepers that have declined,
+// because they may have been unable to give their stand-ins the rows.
+func (s *Service) keepersToAsk(w *search) []link.Peer {
+	keepers, former := s.nearestKnown(w, w.stage < History)
+	if len(keepers) == 0 && (w.stage < History || s.Fleet() <= 1) {
+		keepers = []link.Peer{s.Link.Self()}
+	}
+	if w.stage == History {
+		if s.isAiling() {
+			former = append(former, s.Link.Self())
+		}
+		keepers = append(keepers, slices.DeleteFunc(former, w.hasFailed)...)
+	}
+	return keepers
+}
+
+// bestReply asks the keepers that have not been asked, and returns the node to fetch from, or nil.
+// It also reports whether a reply is still worth waiting for, and whether any keeper has yet to reply.
+func (s *Service) bestReply(w *search, keepers []link.Peer) (best *candidate, waiting, late bool) {
+	for _, p := range keepers {
+		if w.candidate(p) == nil {
+			s.weigh(w, p)
+		}
+		c := w.candidate(p)
+		waiting, late = waiting || !c.replied && !c.slow, late || !c.replied
+		if best == nil && c.replied && !c.failed {
+			best = c
+		}
+	}
+	for _, c := range w.asked { // One that is no longer a keeper may have rows that the new ones have yet to get.
+		waiting = waiting || w.asksWidely() && !c.replied && !c.slow && !c.failed
+		if best != nil && !c.failed && c.beats(best) {
+			best = c
+		}
+	}
+	return best, waiting, late
 }
 
 // askAgain begins a search anew after a pause, in which the heaviest keeper may recover or the others catch up.

@@ -126,26 +126,32 @@ func (s *Service) awaitsMinutes(sh *shelf, t *tie, e *entry, blind bool) bool {
 // It has at most room rows and offers, and the newest go first.
 func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 	q := &request{shelf: sh.name, named: hashPeers(t.named), check: check{to: s.compared(sh.name)}}
-	blind := s.passing && !t.tried && sh.name.Level == Cluster
-	var spare []Row
-	due := q.check.to
-	if !sh.first {
-		due = s.cutoff(sh.name)
-	}
-	c, patient, newest, left := &q.check, s.Now.Mono < t.patientUntil && !s.stopping, int64(0), false
-	if c.from = c.to; s.stopping {
-		q.flags |= stops
-	}
-	if sh.first {
-		q.flags |= spareCopy
-	}
-	if t.Peer == s.company.joining {
-		q.flags |= lastResort
-	}
+	c, newest := &q.check, int64(0)
+	c.from = c.to
 	for run := range sh.runs {
 		if newest = max(newest, run[len(run)-1].End()); run[0].End() <= c.to {
 			c.from = min(c.from, run[0].Start)
 		}
+	}
+	left := s.pickRows(sh, t, q, room)
+	s.setFlags(sh, t, q)
+	idle := len(q.rows)+len(q.offers) == 0
+	if !t.checked || !left && len(q.offers) == 0 && s.Now.Mono >= t.checkedAt+gapAfterCheck(sh.name.Level, idle, c.to-newest) {
+		s.addCheck(sh, t, q)
+	} else if idle {
+		return nil
+	}
+	return q
+}
+
+// pickRows adds the rows that the peer lacks, and offers those that it may lack. It reports whether any had to be left for later.
+func (s *Service) pickRows(sh *shelf, t *tie, q *request, room int) (left bool) {
+	blind := s.passing && !t.tried && sh.name.Level == Cluster
+	patient := s.Now.Mono < t.patientUntil && !s.stopping
+	var spare []Row
+	due := q.check.to
+	if !sh.first {
+		due = s.cutoff(sh.name)
 	}
 	for i := len(sh.rows) - 1; i >= 0; i-- {
 		switch e := &sh.rows[i]; {
@@ -162,7 +168,7 @@ func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 			left = true
 		case e.unsent&t.bit != 0 && len(q.rows) < maxRows:
 			q.rows = append(q.rows, Row{Key: e.Key})
-		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > c.to-recent || e.isOrphan() || sh.lacksSecondCopy(e)):
+		case e.unsent&t.bit == 0 && len(q.offers) < maxOffers && (!patient || e.End() > q.check.to-recent || e.isOrphan() || sh.lacksSecondCopy(e)):
 			q.offers = append(q.offers, Row{Key: e.Key, Weight: e.weight})
 		default:
 			left = true
@@ -170,6 +176,20 @@ func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 	}
 	q.needed, t.tried = len(q.rows), s.passing
 	q.rows = append(q.rows, spare[:min(len(spare), maxRows-len(q.rows))]...)
+	return left
+}
+
+// setFlags tells the peer the sender's role and state, and what kind of rows the request has.
+func (s *Service) setFlags(sh *shelf, t *tie, q *request) {
+	if s.stopping {
+		q.flags |= stops
+	}
+	if sh.first {
+		q.flags |= spareCopy
+	}
+	if t.Peer == s.company.joining {
+		q.flags |= lastResort
+	}
 	if q.oneSidedFor = s.oneSidedFor(q.rows).Truncate(time.Second); q.oneSidedFor > 0 {
 		q.flags |= oneSided
 	}
@@ -177,20 +197,20 @@ func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 	if !sh.first && !s.stopping && (slices.ContainsFunc(q.rows, isOrphan) || slices.ContainsFunc(q.offers, isOrphan)) {
 		q.flags |= orphans
 	}
-	gap, idle := checkGap, len(q.rows)+len(q.offers) == 0
-	if !idle {
-		gap -= 3 * beat
-	} else if sh.name.Level == Group {
-		gap = groupBatch*time.Second/2 + beat // halfway between batches
-	} else if sh.name.Level < Group {
-		gap = min(max(time.Duration(c.to-newest)*time.Second/10, gap), longestCheckGap)
+}
+
+// gapAfterCheck returns how long to wait between two comparisons of a shelf whose newest row is so many seconds old.
+// A comparison comes a little early if it can share a request with rows, and later the older the rows are.
+func gapAfterCheck(level Level, idle bool, age int64) time.Duration {
+	switch {
+	case !idle:
+		return checkGap - 3*beat
+	case level == Group:
+		return groupBatch*time.Second/2 + beat // halfway between batches
+	case level < Group:
+		return min(max(time.Duration(age)*time.Second/10, checkGap), longestCheckGap)
 	}
-	if !t.checked || !left && len(q.offers) == 0 && s.Now.Mono >= t.checkedAt+gap {
-		s.addCheck(sh, t, q)
-	} else if idle {
-		return nil
-	}
-	return q
+	return checkGap
 }
 
 // addCheck has a request check the sources of which this node holds rows. A keeper has those of others too.

@@ -114,6 +114,29 @@ func (j *judge) testerOf(p *process) func(promise Promise, ok bool, at micros, f
 
 // checkProcess tests a process's receipts, its end, and that it served until then.
 func (j *judge) checkProcess(p *process) {
+	j.checkReceipts(p)
+	j.checkBusyReplies(p)
+	test := j.testerOf(p)
+	for _, f := range p.failures {
+		excuse := f.At > p.signalled || j.struck(p, f.At-j.Span(0.5), f.At, record.Pause, record.Busy, record.Kill)
+		test(Serves, excuse, f.At, "%s", f.Text)
+	}
+	if p.exited != never {
+		test(Serves, p.signalled <= p.exited || j.struck(p, p.exited, p.exited, record.Kill), p.exited, "exited unasked with status %d", p.exitCode)
+	}
+	if p.termed {
+		test(Stops, p.exited-p.signalled <= j.stopMayTake(p) && p.exitCode == 0, p.signalled,
+			"exited %.2f s after SIGTERM with status %d", (p.exited - p.signalled).Seconds(), p.exitCode)
+	}
+	for _, s := range p.samples {
+		if s.Usage.Largest > 0 {
+			test(Datagrams, s.Usage.Largest <= 1232, s.At, "sent a datagram of %d bytes", s.Usage.Largest)
+		}
+	}
+}
+
+// checkReceipts tests that each write's receipt names a possible epoch, and says rightly whether it counts.
+func (j *judge) checkReceipts(p *process) {
 	test := j.testerOf(p)
 	for _, w := range p.writes {
 		r := w.receipt
@@ -137,6 +160,11 @@ func (j *judge) checkProcess(p *process) {
 		test(Receipts, ok || r.Code == http.StatusServiceUnavailable && r.At > p.signalled, w.At,
 			"a write naming epoch %d got HTTP %d, epoch %d, counted %v: %q", w.Epoch, r.Code, r.Epoch, r.Counted, r.Text)
 	}
+}
+
+// checkBusyReplies tests that a read gets HTTP 429 only while a large one is being served.
+func (j *judge) checkBusyReplies(p *process) {
+	test := j.testerOf(p)
 	for _, read := range p.reads { // a ceiling on reads at once is no excuse for a lone one
 		fillsCeiling := func(e *record.Event) bool {
 			large := e.Kind == record.Breakdown || e.Kind == record.Queried || e.Kind == record.Itemized || e.Kind == record.Listed || e.Kind == record.Missing || e.Kind == record.Settled
@@ -149,22 +177,6 @@ func (j *judge) checkProcess(p *process) {
 		}
 		if read.Code == http.StatusTooManyRequests {
 			test(Serves, slices.ContainsFunc(p.reads, fillsCeiling) || slices.ContainsFunc(p.failures, cutShort), read.At, "a %s read got HTTP 429 while no large one was being served", read.Kind)
-		}
-	}
-	for _, f := range p.failures {
-		excuse := f.At > p.signalled || j.struck(p, f.At-j.Span(0.5), f.At, record.Pause, record.Busy, record.Kill)
-		test(Serves, excuse, f.At, "%s", f.Text)
-	}
-	if p.exited != never {
-		test(Serves, p.signalled <= p.exited || j.struck(p, p.exited, p.exited, record.Kill), p.exited, "exited unasked with status %d", p.exitCode)
-	}
-	if p.termed {
-		test(Stops, p.exited-p.signalled <= j.stopMayTake(p) && p.exitCode == 0, p.signalled,
-			"exited %.2f s after SIGTERM with status %d", (p.exited - p.signalled).Seconds(), p.exitCode)
-	}
-	for _, s := range p.samples {
-		if s.Usage.Largest > 0 {
-			test(Datagrams, s.Usage.Largest <= 1232, s.At, "sent a datagram of %d bytes", s.Usage.Largest)
 		}
 	}
 }
