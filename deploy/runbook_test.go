@@ -18,7 +18,8 @@ func read(t *testing.T, path string) string {
 
 func TestTheRunbookHasThreeCommandsAndTheCausesOfEachAlert(t *testing.T) {
 	sections := map[string]string{}
-	for _, section := range strings.Split(read(t, "../docs/runbook.md"), "\n## ")[1:] {
+	_, page, _ := strings.Cut(read(t, "../docs/runbook.md"), "\n## Alerts\n")
+	for _, section := range strings.Split(page, "\n### ")[1:] {
 		name, body, _ := strings.Cut(section, "\n")
 		sections[name] = body
 	}

@@ -1,7 +1,7 @@
 # Who is slow
 
 Folding kept the heaviest values of a label. So a customer that was 900 ms slower, and about 900th by traffic, was hidden, and `sort=p99` listed the innocent.
-No node could be named for a distribution or a window. [The manual](../docs/tail.md) has what was built.
+No node could be named for a distribution or a window. [The manual](../docs/http-api.md#who-is-slow) has what was built.
 
 ## Which values to keep
 

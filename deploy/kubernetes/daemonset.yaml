@@ -98,7 +98,7 @@ spec:
             - {name: region, mountPath: /run/peerstat, readOnly: true}
             - {name: state, mountPath: /var/lib/peerstat}
           # No limit on CPU: an agent works in a burst at each close, and throttling it delays the fleet.
-          # The limit on memory is twice the worst load in docs/sizing.md, since a kill loses the open epoch.
+          # The limit on memory is twice the worst load in docs/limits.md, since a kill loses the open epoch.
           resources:
             requests: {cpu: 20m, memory: 64Mi}
             limits: {memory: 768Mi}

@@ -21,7 +21,7 @@ The manual's [table](../../docs/known-issues.md) gives each open fault's trigger
 - **An agent that is replaced while it is cut off can displace its replacement from an answer.** It cannot tell the cut from one in which nobody took its name, so both confirm writes. If the cut heals in time the answer has only the older's, and is `incomplete`. Windows have both. With epochs under 10 s, a pause of under a second on a starved host can do the same. End an agent before you reuse its name.
 - **A crash just after a close can leave a node in the headline alone.** Its [stripes](../../docs/contributing/series.md) take a few round trips longer to be passed on, and 0.3 s more on an overloaded host. Those metrics state their own `counted`. Windows get them when the node is back with its log.
 - **Healthy OTLP workers with no id can stay flagged.** It takes workers that share a resource, report deltas some tens of milliseconds apart, and send different series from report to report, each starting at its first measurement. In a model of such pools, 38 of 150 ended flagged. Workers whose deltas have the very same dates are flagged on and off if one series is rare. A gauge that skips reports flags all of a pool's metrics whenever it returns in a report that shares no series of deltas with the worker's last. After a worker of deltas is replaced, the pool's observable gauges stay flagged for about five minutes. The figures are right. Give each process a `service.instance.id`.
-- **A restart can keep a new series at 0 for two more minutes.** The wait for a series' [first sample](../../docs/prometheus.md#first-samples) begins again at each restart of the agent. That shows if a Prometheus has gone, or keeps no connection open and scrapes unevenly. Nothing is lost, and the total comes once the agent has run for two minutes. Otherwise a server whose scrape the restart turned away could miss the first burst.
+- **A restart can keep a new series at 0 for two more minutes.** The wait for a series' [first sample](../../docs/prometheus.md#totals) begins again at each restart of the agent. That shows if a Prometheus has gone, or keeps no connection open and scrapes unevenly. Nothing is lost, and the total comes once the agent has run for two minutes. Otherwise a server whose scrape the restart turned away could miss the first burst.
 - **A star whose hub turns slow can end short.** If the one node that all others reach turns 600 ms slower while latecomers return, the last revision may not reach every spoke in time, or a stripe may lack a living node. That happened in 3 of 60 simulated stars of 33 nodes, and in 50 of 60 if the hub itself was back only 4.9 s after the close. `counted` says so.
 - **The longest chain of slow links can run out of time.** When seven regions, some of a single node, fall into a chain of links that are 600 ms slower, labelled metrics of that epoch may end short or missing. They did in 32 of 60 simulated fleets in which the chain formed just after the first total. A shorter chain can leave a node out of them too, as in 1 of 1,500 random schedules with series. If every link turns slow, nodes may take that for a queue, and the headline can end short too. It did in 14 of 60 simulated fleets with 300 ms of jitter, and in 8 of 42 such chains of real agents on a busy machine.
 - **Two halves that share one slow link can meet too late.** If all links break but those of a tree, and those turn slower, each half may add up alone until after the last call. Every node then ends on one half's `partial` answer. In a tree of 21 whose links were 250 ms slower, at 10% loss, real agents did so in 12 of 30 epochs. Of 3,356 simulated fleets, 88 ended short, most by one branch of the tree.
@@ -45,7 +45,7 @@ The manual's [table](../../docs/known-issues.md) gives each open fault's trigger
 
 ## Cost
 
-- **Floods of series can take an agent past 128 MB.** Large OTLP batches from slow senders take about 140 MB, windows over thousands of new series with long labels 170 to 230 MB, and every kind of heavy load at once about 400 MB. A lower memory limit gets the agent killed, with its open epoch. See [sizing](../../docs/sizing.md#memory).
+- **Floods of series can take an agent past 128 MB.** Large OTLP batches from slow senders take about 140 MB, windows over thousands of new series with long labels 170 to 230 MB, and every kind of heavy load at once about 400 MB. A lower memory limit gets the agent killed, with its open epoch. See [sizing](../../docs/limits.md#memory).
 - **A stop on saturated hosts can take over 6 s.** It waits until a peer has its rows and its labelled figures. In simulated deploys of 150 nodes, that happened with 75 on a core. With 50, the longest stop of 34 deploys took 5.7 s.
 - **Settlement passes its ceiling in a fleet of 100.** On a calm day it takes about 1,040 bytes a node and epoch, where the aim is 1,000.
 - **The busiest node can send over 100 KB in an epoch.** With two metrics that is the aim, and nothing enforces it. When a third of 600 nodes stall, the root or a gateway passes it in about half of all simulated fleets, with up to 145 KB. Answers are not affected.

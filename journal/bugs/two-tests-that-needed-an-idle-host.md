@@ -5,7 +5,7 @@
 ## A follower after a crash
 
 `TestAFollowerFailsIfItsAgentEndedWithLinesInHand` gave the follower 30 s to exit after its agent had crashed and come back on an empty disk. On an idle host the agent is back before the follower's next write, and that takes a second.
-If the follower sees the gap, it first asks the new agent what it has, and that [waits 20 s to two minutes](../../docs/write-log.md#on-another-disk). With a second between the crash and the restart, it took 21 s in both of two runs.
+If the follower sees the gap, it first asks the new agent what it has, and that [waits 20 s to two minutes](../../docs/contributing/promises.md#on-another-disk). With a second between the crash and the restart, it took 21 s in both of two runs.
 That case now has two minutes more. The other five keep their 30 s.
 
 The test still gives the agent half a second to take the last line, since nothing outside the follower shows when it has.
