@@ -58,3 +58,5 @@ require (
 	go.uber.org/atomic v1.11.0 // indirect
 	golang.org/x/crypto v0.62.0 // indirect
 )
+
+tool peerstat/cmd/peerstat-demo

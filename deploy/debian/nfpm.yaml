@@ -14,6 +14,7 @@ depends: [adduser, init-system-helpers (>= 1.54~)]
 umask: 0o022
 contents:
   - {src: "${STAGE}/peerstat", dst: /usr/bin/peerstat, expand: true}
+  - {src: "${STAGE}/peerstat-demo", dst: /usr/libexec/peerstat/peerstat-demo, expand: true}
   - {src: "${STAGE}/doc", dst: /usr/share/doc/peerstat, type: tree, expand: true}
   - {src: deploy/debian/peerstat.service, dst: /usr/lib/systemd/system/peerstat.service}
   - {src: deploy/debian/default, dst: /etc/default/peerstat, type: config}

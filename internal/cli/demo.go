@@ -1,11 +1,7 @@
 package cli
 
 import (
-	"errors"
 	"math/rand/v2"
-	"os"
-	"os/signal"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +10,7 @@ import (
 )
 
 func demoCommand() *cobra.Command {
-	var c demo.Config
+	var c demo.Settings
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Run a made-up fleet of real agents on this machine, and check its answers",
@@ -32,20 +28,10 @@ if the demo could not run.`,
   peerstat demo --nodes 1000 --loss 0.1 --epoch 10s`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			self, err := os.Executable()
-			if err != nil {
-				return err
-			}
 			if !cmd.Flags().Changed("seed") {
 				c.Seed = rand.Uint64N(1_000_000)
 			}
-			// As a background job, go on without commands instead of being stopped for reading the terminal.
-			signal.Ignore(syscall.SIGTTIN)
-			c.Agent, c.Commands, c.Out = []string{self, "agent"}, cmd.InOrStdin(), cmd.OutOrStdout()
-			if err = demo.Run(cmd.Context(), c); errors.Is(err, demo.ErrBroken) {
-				return &ExitError{Code: exitBroken, Err: err}
-			}
-			return err
+			return demo.Exec(c)
 		},
 	}
 	flags := cmd.Flags()

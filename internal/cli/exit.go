@@ -13,9 +13,6 @@ const (
 	exitUnreachable  = 5
 	// exitLost is the agent's status when it could neither hand over nor save its readings.
 	exitLost = 6
-
-	// exitBroken is the demo's status when an answer broke a promise.
-	exitBroken = 3
 )
 
 // ExitError ends the program with Code. Err, if not nil, is printed first.
