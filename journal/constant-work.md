@@ -16,7 +16,7 @@ The lab's cold day shows it. There a calm node sends 21 datagrams an epoch. Afte
 
 ## What was chosen
 
-The [design](../docs/contributing/design.md#the-allowance) has the budgets. Each change was then taken out by itself, on the cold day's seeds 1 to 4, with [cheap joining](cheap-joining.md) in place.
+The [design](../docs/contributing/design.md#the-rate-limit-on-datagrams) has the budgets. Each change was then taken out by itself, on the cold day's seeds 1 to 4, with [cheap joining](cheap-joining.md) in place.
 Datagrams are the mean of epochs 1 to 5. Short epochs are among 28.
 
 | Without | Whole from epoch | Short epochs | Datagrams |

@@ -21,7 +21,7 @@ of the collapse was a filter that made a starved node ignore the round trips tha
 
 ## What was chosen
 
-One file decides whether a datagram may go, for every package. [The design](../docs/contributing/design.md#the-allowance) has its five sources and their sizes.
+One file decides whether a datagram may go, for every package. [The design](../docs/contributing/design.md#the-rate-limit-on-datagrams) has its five sources and their sizes.
 
 - A reply is paid for by the datagram that it answers, so a node with nothing left still acknowledges. Otherwise it would look dead, and draw more traffic.
 - Each parent and child has an allowance of its own, so repairs cannot starve the tree. Other peers have none (7fcb67a).

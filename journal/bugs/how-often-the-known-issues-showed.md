@@ -19,7 +19,7 @@ The manual's [table](../../docs/known-issues.md) gives each open fault's trigger
 - **A large scale-in on overloaded hosts can leave nodes out of that epoch.** If most of a fleet stops near a close, at 10% loss and with no CPU to spare, the hand-overs can keep the totals from being made in time. When three quarters of 96 nodes stopped, the answer or its labelled metrics were short in about one simulated fleet in fifty. With half, none of 100 was. With 56 real agents on one core, 2 such stops of 5 left every answer far short. `counted` says so, and windows have the writes. Stop nodes in batches.
 - **A stop on an overloaded host can lose a large breakdown of one epoch.** It gives those of over 256 KB under 4 s to reach a peer, and may be their only holder. `by=region` of that epoch's labelled metrics then fails. Its totals, and whole minutes by region, are kept.
 - **An agent that is replaced while it is cut off can displace its replacement from an answer.** It cannot tell the cut from one in which nobody took its name, so both confirm writes. If the cut heals in time the answer has only the older's, and is `incomplete`. Windows have both. With epochs under 10 s, a pause of under a second on a starved host can do the same. End an agent before you reuse its name.
-- **A crash just after a close can leave a node in the headline alone.** Its [stripes](../../docs/contributing/series.md) take a few round trips longer to be passed on, and 0.3 s more on an overloaded host. Those metrics state their own `counted`. Windows get them when the node is back with its log.
+- **A crash just after a close can leave a node in the headline alone.** Its [stripes](../../docs/contributing/design.md#labelled-series) take a few round trips longer to be passed on, and 0.3 s more on an overloaded host. Those metrics state their own `counted`. Windows get them when the node is back with its log.
 - **Healthy OTLP workers with no id can stay flagged.** It takes workers that share a resource, report deltas some tens of milliseconds apart, and send different series from report to report, each starting at its first measurement. In a model of such pools, 38 of 150 ended flagged. Workers whose deltas have the very same dates are flagged on and off if one series is rare. A gauge that skips reports flags all of a pool's metrics whenever it returns in a report that shares no series of deltas with the worker's last. After a worker of deltas is replaced, the pool's observable gauges stay flagged for about five minutes. The figures are right. Give each process a `service.instance.id`.
 - **A restart can keep a new series at 0 for two more minutes.** The wait for a series' [first sample](../../docs/prometheus.md#totals) begins again at each restart of the agent. That shows if a Prometheus has gone, or keeps no connection open and scrapes unevenly. Nothing is lost, and the total comes once the agent has run for two minutes. Otherwise a server whose scrape the restart turned away could miss the first burst.
 - **A star whose hub turns slow can end short.** If the one node that all others reach turns 600 ms slower while latecomers return, the last revision may not reach every spoke in time, or a stripe may lack a living node. That happened in 3 of 60 simulated stars of 33 nodes, and in 50 of 60 if the hub itself was back only 4.9 s after the close. `counted` says so.

@@ -23,7 +23,7 @@ func TestNoEpochIsAwaitedFromBeforeAFleetsFirst(t *testing.T) {
 
 // That release's rows do not say that a node has no earlier epoch.
 func TestNoEpochIsAwaitedFromBeforeAFleetThatBeganOnE10c37fd(t *testing.T) {
-	known.Bug(t, "A window from before a fleet began on e10c37fd is final only after eight days", `3 epochs are awaited`, func(t *testing.T) {
+	known.Bug(t, "A window from before an upgraded fleet began is final only after eight days", `3 epochs are awaited`, func(t *testing.T) {
 		if n := unheardBefore(t, SatOut(603, 605)); n != 0 {
 			t.Errorf("%d epochs are awaited", n)
 		}

@@ -11,7 +11,7 @@ import (
 // Every node crashes, and is back at once with its disk.
 func TestAnEpochsBreakdownOutlivesItsHolders(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "An epoch's breakdown by region goes with its holders", `the breakdown is lost`, func(t *testing.T) {
+	known.Bug(t, "An epoch's breakdown by region goes with its replicas", `the breakdown is lost`, func(t *testing.T) {
 		const epoch = 4
 		f := newFleet(t, scenario.Options{Seed: 4, Nodes: 12, Layout: scenario.World}, oneStripe)
 		f.after(epoch+3, 3*second)
