@@ -54,7 +54,6 @@ It did not delete more than it added. Without tests, the rule took out 544 lines
   | --- | --- |
   | 627444476, 781622093 | A node stops without its disk, and nodes that hold its rows lose theirs within seconds. The minute stays owed. |
   | 497052634 | A lasting node leaves while it hears nobody, and stays awaited. |
-  | 497052696 | All nodes crash 50 s after one has left, and forget that. It counts as written off. |
   | 578677795 | At 60% loss the engine takes over three minutes of CPU, which ends the run. Not traced. |
 
 - Of 300 later schedules of `settling-ageing`, 294409766 leaves two node-epochs owed after a crash of all nodes. Not traced.
@@ -73,6 +72,6 @@ It did not delete more than it added. Without tests, the rule took out 544 lines
   | --- | --- | --- |
   | 179726084, 770033 | The write-off was right. A crashed node's last row had reached one keeper, which crashed before its sync. The simulator's record still had the row as kept. | A crash now takes such rows out of the record, so the checker demands the write-off. 364091572 and 364091552 pass too, and were not traced. |
   | 179725936, 497784401 | An ephemeral node loses power on a full disk, which has cost its log the table. Its next process wrote its predecessor off. | It makes up for that one, as a lasting node does. Until the roster is up to date it awaits it, so a second restart meanwhile still ends in a write-off, and not in a lasting debt. |
-  | 141672651 | All nodes crash soon after one has left, and forget that. | Open, as `TestANodeThatLeftJustBeforeAllCrashedIsNotWrittenOff` shows. Its rows show the stop, but to read them first would delay every write-off. |
+  | 141672651 | All nodes crash soon after one has left, and forget that. | [Mended](bugs/a-leave-that-all-rosters-lost.md). |
 
 - Each write-off has the tree add up about 40 minutes again. That was not measured in a large fleet, where some node always vanishes.

@@ -11,7 +11,6 @@ import (
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -312,21 +311,34 @@ func (w *writers) isAwaited(machine int) (is bool) {
 	return is
 }
 
+// All other nodes crash before they have saved their rosters, so only rows know how one has ended.
 func TestANodeThatLeftJustBeforeAllCrashedIsNotWrittenOff(t *testing.T) {
-	known.Bug(t, "A node that has left can count as written off", `has 1 written off; want 0`, func(t *testing.T) {
-		w := startEphemeral(t, inRegions(t, ordinary, 4, 3), 30*time.Second)
-		w.settle()
-		w.writeFor(time.Minute)
-		others := []int{0, 1, 3, 4, 5, 6}
-		w.ending(2, w.Leave)
-		w.writeFor(w.s.Epoch)
-		for _, m := range others {
-			w.Kill(m)
-		}
-		w.until(w.Now() + 2*time.Minute)
-		for _, m := range others {
-			w.Start(m, scenario.SameDisk)
-		}
-		w.expectWrittenOff(w.writeFor(5*time.Minute)-2*time.Minute, 7*time.Minute, 0, 0)
+	type end struct {
+		ephemeral  bool
+		by         func(*sim.World, int)
+		writtenOff int
+	}
+	ends := map[string]end{
+		"ephemeral":                   {true, (*sim.World).Leave, 0},
+		"lasting":                     {false, (*sim.World).Leave, 0},
+		"ephemeral, and only stopped": {true, (*sim.World).Stop, 0},
+		"lasting, and only stopped":   {false, (*sim.World).Stop, 1},
+	}
+	inEachSize(t, func(t *testing.T, fleet *scenario.Scenario, last int) {
+		within(t, ends, func(t *testing.T, c end) {
+			s := inRegions(t, ordinary, len(fleet.Nodes)-3, 3)
+			w := startForgetting(t, s, c.ephemeral, 30*time.Second)
+			w.settle()
+			w.writeFor(time.Minute)
+			others := without(span(0, last+1), 2)
+			w.ending(2, func(m int) { c.by(w.World, m) })
+			w.writeFor(w.s.Epoch)
+			for _, m := range others {
+				w.Kill(m)
+			}
+			w.until(w.Now() + 2*time.Minute)
+			w.startAll(others, scenario.SameDisk)
+			w.expectWrittenOff(w.writeFor(5*time.Minute)-2*time.Minute, 7*time.Minute, c.writtenOff, 0)
+		})
 	})
 }

@@ -25,7 +25,7 @@ func (n *Node) startBook() {
 		Turns: &n.settlement.turns, Place: n.place, Names: n.members, Put: n.putOwn, Stopping: n.Stopping, LacksNodes: n.lacksNodes,
 		HasRoom: func() bool { return n.settlement.HasRoom() }, IsOnDisk: func(key settle.Key) bool { return n.settlement.IsOnDisk(key) },
 		Read: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) }, IsTooOld: func(key settle.Key) bool { return n.settlement.IsTooOld(key) },
-		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last },
+		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last }, Leaves: func() bool { return n.exit.ForGood() },
 	})
 	if last := n.book.LastAttended(); n.epochs.At(n.now.Wall) < last {
 		n.standing.awaitedFrom = last + 1

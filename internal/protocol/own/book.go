@@ -51,6 +51,8 @@ type Host struct {
 	Stopping func() bool
 	// IsLast reports whether the process takes no write after an epoch.
 	IsLast func(epoch int64) bool
+	// Leaves reports whether the process has been told to leave for good.
+	Leaves func() bool
 	// LacksNodes reports whether the latest answer shows any node to be away.
 	LacksNodes func() bool
 	Names      Names

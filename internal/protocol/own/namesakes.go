@@ -439,6 +439,7 @@ func (b *Book) sign(p *Page) {
 	if p.tenure.Ended = b.host.IsLast(p.epoch); p.tenure.Ended && (n.others != nil || n.calledIn > 0) {
 		b.claim(body.Claim{Disk: n.own.Disk, First: p.epoch + 1, Last: p.epoch + newsTakes}) // Another may stop before it learns of this.
 	}
+	p.tenure.Ephemeral = p.tenure.Ephemeral || p.tenure.Ended && b.host.Leaves()
 	if b.lacksPredecessor() && (p.tenure.Ended || p.epoch > b.check.firstEpoch) { // The first look may take long.
 		b.await(0, n.ran, b.host.Ephemeral)
 	}

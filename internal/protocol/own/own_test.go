@@ -96,6 +96,7 @@ func (h *host) start(isCopy bool) {
 		Place:      func() body.Place { return body.Place{Region: h.region, Expected: 1, ExpectedHere: 1} },
 		Stopping:   func() bool { return h.stopping },
 		IsLast:     func(int64) bool { return h.stopping },
+		Leaves:     func() bool { return false },
 		Offload:    func(job, done func()) { h.jobs = append(h.jobs, job, done) },
 		Names:      alone{h.counted, h.ran},
 		LacksNodes: func() bool { return h.lacksNodes },

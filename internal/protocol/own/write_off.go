@@ -18,11 +18,13 @@ func (b *Book) recordFates() {
 	fates, recorded := b.host.Names.Fates(), b.fates
 	b.fates = slices.Clone(fates)
 	for _, f := range fates {
-		if !slices.ContainsFunc(recorded, func(o roster.Fate) bool { return o.ID == f.ID && o.Kind == f.Kind && o.Last == f.Last }) {
+		if !slices.ContainsFunc(recorded, func(o roster.Fate) bool { return isSameFate(o, f) }) {
 			b.recordFate(f)
 		}
 	}
 }
+
+func isSameFate(a, b roster.Fate) bool { return a.ID == b.ID && a.Kind == b.Kind && a.Last == b.Last }
 
 func (b *Book) recordFate(f roster.Fate) {
 	// It may have been the only node to speak for the ids around it.
@@ -33,28 +35,39 @@ func (b *Book) recordFate(f roster.Fate) {
 		}
 		return ids.Union(f.ID.Range())
 	}
-	showsStop := func(t body.Tenure) bool { return t.Ended && t.Disk != 0 && t.Last >= f.Counted }
+	// release says that a process which was not to come back owes nothing after its last epoch.
+	release := func(end body.Tenure) {
+		b.amend(f.ID, end.Last+1, f.Last, func(first, last int64) *body.Body {
+			return body.Signed(body.Cover(first, last, around), body.Tenure{Disk: nobody}, body.Claim{Kind: body.Waived, First: first, Last: last})
+		})
+	}
 	switch f.Kind {
 	case roster.Lapsed: // The claim outlasts the roster's entry, and only the node or a write-off pays it.
 		b.amend(f.ID, f.Counted, f.Counted+1, func(first, last int64) *body.Body {
 			return body.Claiming(b.namesakes.own.Disk, body.Claim{Kind: body.Held, First: first, Last: last}).Named(b.host.Region, f.Name)
 		})
-		b.readRowsOf(f, func(rows []*body.Body, _ error) { // The roster may have missed its stop, or lost it in a crash.
-			if last := slices.MaxFunc(append(tenuresOf(rows), body.Tenure{}), body.Tenure.Compare); showsStop(last) && Abandoned(rows) == 0 {
-				f.Kind, f.Counted = roster.StayedAway, last.Last
-				b.recordFate(f)
+		b.readRowsOf(f, func(rows []*body.Body) {
+			if end, ok := cleanEnd(rows, f); ok && end.Ephemeral {
+				release(end)
+			} else if ok {
+				b.writeOff(f.ID, end.Last, end.Last, f.Last, around)
 			}
 		})
 	case roster.Ended:
-		b.readRowsOf(f, func(rows []*body.Body, err error) {
-			if err != nil { // The next close asks again.
-				b.fates = slices.DeleteFunc(b.fates, func(o roster.Fate) bool { return o == f })
-			} else if !slices.ContainsFunc(tenuresOf(rows), showsStop) && Abandoned(rows) == 0 {
+		b.readRowsOf(f, func(rows []*body.Body) {
+			if !slices.ContainsFunc(tenuresOf(rows), func(t body.Tenure) bool { return showsStop(t, f) }) && Abandoned(rows) == 0 {
 				b.writeOff(f.ID, b.undeliveredFrom(f.Born, f.Counted), f.Born, f.Counted, around)
 			}
 		})
 	case roster.Vanished:
-		b.writeOff(f.ID, b.undeliveredFrom(f.Born, f.Counted), f.Born, f.Last, around)
+		b.readRowsOf(f, func(rows []*body.Body) {
+			last := f.Last
+			if end, ok := cleanEnd(rows, f); ok && end.Ephemeral {
+				release(end)
+				last = min(last, end.Last)
+			}
+			b.writeOff(f.ID, b.undeliveredFrom(f.Born, f.Counted), f.Born, last, around)
+		})
 	case roster.StayedAway:
 		b.writeOff(f.ID, f.Counted, f.Counted, f.Last, around)
 	case roster.Succeeded, roster.Unfinished:
@@ -62,11 +75,31 @@ func (b *Book) recordFate(f roster.Fate) {
 	}
 }
 
-// readRowsOf gives done a neighbour's last rows, unless this process has begun to stop by then.
-func (b *Book) readRowsOf(f roster.Fate, done func([]*body.Body, error)) {
+// showsStop reports whether a tenure is that of a process which ended cleanly, no earlier than the roster last saw its node.
+func showsStop(t body.Tenure, f roster.Fate) bool {
+	return t.Ended && t.Disk != 0 && t.Last >= f.Counted
+}
+
+// cleanEnd returns the last tenure in the rows of a node that has aged out, if it stopped or left.
+// The roster may have missed that, or lost it in a crash. Rows are synced to disk, so they decide.
+func cleanEnd(rows []*body.Body, f roster.Fate) (end body.Tenure, ok bool) {
+	for _, t := range tenuresOf(rows) {
+		if t.Disk != 0 { // Another neighbour may have recorded the fate already.
+			end = t
+		}
+	}
+	return end, showsStop(end, f) && Abandoned(rows) == 0
+}
+
+// readRowsOf gives done a neighbour's last rows, unless this process has begun to stop by then. If the read fails, the next close records the fate again.
+func (b *Book) readRowsOf(f roster.Fate, done func([]*body.Body)) {
 	q := b.rowsSince(b.host.Epochs.Open(f.Counted) - lagsBy)
 	q.Shelf = settle.Source{ID: f.ID}.Shelf()
 	b.host.Read(q, func(rows []settle.Row, err error) {
+		if err != nil {
+			b.fates = slices.DeleteFunc(b.fates, func(o roster.Fate) bool { return isSameFate(o, f) })
+			return
+		}
 		var bodies []*body.Body
 		for _, r := range rows {
 			if figures, err := body.Decode(r.Body); err == nil && r.ID.Range().Has(f.ID) {
@@ -74,7 +107,7 @@ func (b *Book) readRowsOf(f roster.Fate, done func([]*body.Body, error)) {
 			}
 		}
 		if !b.host.Stopping() {
-			done(bodies, err)
+			done(bodies)
 		}
 	})
 }

@@ -24,7 +24,7 @@ type Tenure struct {
 	// Last is the row's last epoch, and Ended is set if the process took no write after it.
 	Last  int64
 	Ended bool
-	// Ephemeral is set if the disk goes with the process.
+	// Ephemeral is set if the disk goes with the process, or if the process has Ended by leaving for good.
 	Ephemeral bool
 }
 
