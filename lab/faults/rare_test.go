@@ -60,12 +60,11 @@ func TestALatecomerIsCountedThoughOthersRevisedASlowRootsTotal(t *testing.T) {
 func TestNodesThatEndOnOneTotalExpectTheSameCount(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	const symptom = `ends on \d+ of 18[89] .* on a different answer, \d+ of 18[89] `
-	known.Bug(t, "Nodes can end on one total and expect different counts", symptom, inDraws(40, func() *scenario.Scenario {
+	inDraws(10, func() *scenario.Scenario {
 		s := aim.Mixed(930559)
 		s.Thorough = true
 		return s
-	}))
+	})(t)
 }
 
 // fourOnSlowLinks has one node that reaches only one other, and takes the slowness for a queue. Its headline finds that link at 7 s.

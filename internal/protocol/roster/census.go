@@ -160,6 +160,9 @@ func (r *Roster) reportOf(h *held, epoch int64) report {
 		}
 	}
 	o := report{h.prefix, t, h.known, h.falls, min(h.version, epoch-1), r.isShared(h) && !h.behind && h.version > 0 && r.hasAllNames(h)}
+	if f.changed > r.closeOf(epoch) {
+		o.falls = f.fallsBeforeChange()
+	}
 	if h.version == 0 {
 		o.known = max(o.known-h.undated(r.closeOf(epoch)), 0) // Its tally lacks them, and must not pass for a fall.
 	}
@@ -353,6 +356,9 @@ func (r *Roster) count(epoch int64, f floor, present int, names reported) total.
 		}
 		c.Stopped, c.Relieved = max(f.Stopped+f.stopping+f.leaving, names.stopped), max(f.Relieved+c.Added-f.Added, names.relieved)
 		c.Held += oneIf(present > 0 && f.dated < closed)
+	}
+	if f.changed > closed && places(c) > places(f.Count) {
+		c.Falls = f.fallsBeforeChange()
 	}
 	c.Stopped, c.Replaced = min(c.Stopped, c.Expected-present), names.replaced
 	c.Relieved = min(c.Relieved, c.Expected-present-c.Stopped)

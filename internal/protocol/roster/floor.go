@@ -71,6 +71,10 @@ func compareCounts(a, b total.Count) int {
 	return cmp.Or(cmp.Compare(a.Falls, b.Falls), cmp.Compare(places(a), places(b)))
 }
 
+// fallsBeforeChange returns the falls that a count may claim if it is of an epoch before the floor last changed, as a late revision's is.
+// With the count from before a fall and the falls from after it, it would outrank the floor and undo that fall.
+func (f *floor) fallsBeforeChange() int { return max(f.Falls-1, 0) }
+
 // take makes a majority's count the floor.
 func (f *floor) take(c total.Count, closed, epochLength time.Duration) {
 	switch {

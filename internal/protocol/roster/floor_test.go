@@ -211,6 +211,32 @@ func TestAsManyOtherNamesDoNotCoverAFloor(t *testing.T) {
 	}
 }
 
+// A node leaves, and its last epoch is revised after the next one's total has lowered the floor.
+func TestALateRevisionDoesNotUndoALaterFall(t *testing.T) {
+	ahead, behind := newPair()
+	keys := keysOf(500)
+	for _, g := range []*rig{ahead, behind} {
+		g.see(rigEpoch-2, keys)
+		g.count(rigEpoch-2, total.Region{Name: "fra", Counted: 400})
+	}
+	leaver := ahead.home.sighting(keys[7], rigEpoch-1)
+	leaver.bury(left, ahead.closeOf(rigEpoch-1))
+	ahead.home.put(leaver, 0)
+	ahead.count(rigEpoch, total.Region{Name: "fra", Counted: 400})
+	fallen := ahead.named("fra").Count
+	if fallen.Expected != 499 || fallen.Falls != 1 {
+		t.Fatalf("the floor is %+v", fallen)
+	}
+	behind.home.entries = nil
+	behind.round(rigEpoch - 1).reports = []report{ahead.reportOf(ahead.home, rigEpoch-1)}
+	for maker, g := range map[string]*rig{"has seen the fall": ahead, "has a report from a node that has": behind} {
+		late := g.Census(rigEpoch-1, []total.Region{{Name: "fra", Counted: 401}}, nil)[0]
+		if late.Expected != 500 || compareCounts(late, fallen) >= 0 {
+			t.Errorf("a maker that %s counts %+v", maker, late)
+		}
+	}
+}
+
 func TestAKeeperLearnsFromATotalThatAWholeRegionLeaves(t *testing.T) {
 	for leaving, want := range map[int]int{2: 3, 3: 0} {
 		g, _ := newPair()
