@@ -55,12 +55,12 @@ type attendance struct {
 	// vacant is the last that was covered. Nothing is from the epoch uncovered on, and from waiting on a neighbour is silent. Either may be zero.
 	vacant             ident.Ranges
 	uncovered, waiting int64
-	// redo has next and uncovered as they were before the rows that may not be on any disk until redoUntil.
-	redo      struct{ next, uncovered int64 }
-	redoUntil time.Duration
-	hold      hold
-	absences  []absence
-	saved     []byte
+	// redo has next and uncovered as they were before the rows that may not be on any disk. Unsaved are those that have been Put.
+	redo     struct{ next, uncovered int64 }
+	unsaved  []settle.Key
+	hold     hold
+	absences []absence
+	saved    []byte
 }
 
 func (a *attendance) begin(epoch int64) {
@@ -218,7 +218,7 @@ func (b *Book) amend(id ident.ID, first, last int64, of func(first, last int64) 
 	if first > last {
 		return amendment{}
 	}
-	b.madeUp, b.attendance.redoUntil = b.madeUp+1, b.host.Now.Mono+keptFor
+	b.madeUp++
 	m := amendment{b.madeUpBoot(b.madeUp), first, last, b.host.Now.Wall}
 	m.eachRow(id, b.host.Epochs, func(key settle.Key, first, last int64) {
 		if figures := of(first, last); figures != nil {
@@ -243,10 +243,18 @@ func (m amendment) eachRow(id ident.ID, epochs clock.Epochs, do func(key settle.
 	}
 }
 
+// hasSavedAmends reports whether the rows of all amendments would outlast a crash.
+// A process that made them again without need would reopen old minutes, and in a large fleet some node has always just restarted.
+func (b *Book) hasSavedAmends() bool {
+	a := &b.attendance
+	a.unsaved = slices.DeleteFunc(a.unsaved, b.host.IsOnDisk)
+	return len(b.amends)+len(a.unsaved) == 0
+}
+
 // saveAttendance writes only when something has changed, which on a calm day is never.
 func (b *Book) saveAttendance() {
 	a := &b.attendance
-	if b.host.Now.Mono >= a.redoUntil && b.amends == nil {
+	if b.hasSavedAmends() {
 		a.redo.next, a.redo.uncovered = 0, 0
 	}
 	state := a.vacant.Bounded().Append(nil)

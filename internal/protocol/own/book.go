@@ -207,6 +207,7 @@ func (b *Book) Step() {
 	if b.rebuilt = nil; len(b.unread) == 0 {
 		for _, r := range b.amends {
 			b.host.Put(r)
+			b.attendance.unsaved = append(b.attendance.unsaved, r.Key)
 		}
 		b.amends = nil
 	}

@@ -42,7 +42,7 @@ func (b *Book) holdOpen(p *Page) {
 		return
 	case h.last == 0: // It is an earlier process's.
 		h.last, h.ends = p.epoch, ends
-	case h.waived && b.host.Now.Mono >= a.redoUntil:
+	case h.waived && b.hasSavedAmends():
 		*h = hold{}
 	case a.uncovered != 0 || b.hasUntaken(h.last):
 		h.ends = max(h.ends, p.epoch+b.epochsIn(risesIn))

@@ -45,3 +45,20 @@ func TestALargeRegionWithASmallBlockTurnsFinalUnlessANodeIsCutOff(t *testing.T) 
 	heal()
 	w.expectFinal(w.writeFor(2*time.Minute)-2*time.Minute, 4*time.Minute, 0)
 }
+
+// Where 2% of 100,000 nodes crash in each epoch, some always have several crashes in a row.
+func TestANodeThatKeepsCrashingReopensNoOldMinute(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	w := startMidMinute(t, inRegions(t, lossy, 20, 20))
+	const crashing = 7
+	w.writeFor(3 * time.Minute)
+	for range 9 {
+		w.Kill(crashing)
+		w.until(w.Now() + time.Second)
+		w.Start(crashing, scenario.SameDisk)
+		for range 4 {
+			w.expectFinal(w.writeFor(w.s.Epoch)-2*time.Minute, time.Minute, 0)
+		}
+	}
+}
