@@ -13,6 +13,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/host/store"
+	"peerstat/internal/migrate/history"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/testtool"
 )
@@ -68,7 +69,7 @@ func TestTheOldFolderOfAnswersBecomesRowsAndGoesAfterItsHour(t *testing.T) {
 	answers, want, cfg := a.History(0), map[int64]uint64{}, a.cfg
 	end(a)
 	cfg.DataDir = t.TempDir()
-	old := filepath.Join(cfg.DataDir, oldHistoryName)
+	old := filepath.Join(cfg.DataDir, history.Folder)
 	for i, answer := range answers {
 		file := filepath.Join(old, strconv.FormatInt(answer.Epoch, 10))
 		testtool.Must(t, store.Save(old, a.owner(), recall.Entry{Total: answer.Total}.Save(clock.Epochs{Length: cfg.Epoch})))

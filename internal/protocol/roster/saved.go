@@ -1,15 +1,13 @@
 package roster
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/roll"
-	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/migrate"
 )
 
 // Saved state has the regions' counts where earlier releases look for them, and the roster at the end of its trailer.
@@ -39,7 +37,7 @@ type Saved struct {
 func (r *Roster) AppendCounts(b []byte) []byte {
 	b = wire.AppendInt(wire.AppendBool(b, r.seeded), len(r.sizes))
 	for _, s := range r.sizes {
-		b = append(wire.AppendInt(wire.AppendBytes(b, s.Name), s.Nodes), 0, 0)
+		b = migrate.AppendCount(b, s.Name, s.Nodes)
 	}
 	return b
 }
@@ -49,42 +47,20 @@ func (r *Roster) AppendCounts(b []byte) []byte {
 func (s *Saved) ReadCounts(in *wire.Reader, format byte) {
 	s.seeded = format == 1 || in.Bool()
 	for range in.Int(min(ident.MaxRegions+maxEmptied, in.Len())) {
-		name, nodes, fell := readOldCount(in, format)
+		name, nodes, fell := migrate.ReadCount(in, format)
 		if s.Fallen = s.Fallen || fell; nodes > 0 {
 			s.floors = append(s.floors, floor{Count: total.Count{Name: name, Expected: nodes}, id: ident.RegionOf(name)})
 		}
 	}
 }
 
-// readOldCount returns a count without the nodes that had left. Those that had stopped may have come back unseen.
-func readOldCount(in *wire.Reader, format byte) (name string, nodes int, fell bool) {
-	name, nodes, fell = string(in.Bytes(ident.MaxName)), min(in.Int(math.MaxInt32), summary.MaxNodes), in.Uvarint() > 0
-	if format == 1 {
-		return name, nodes, fell
-	}
-	changes := in.Int(in.Len())
-	skip(in, min(changes, 1))
-	for range changes {
-		skip(in, 1)
-		nodes -= in.Int(summary.MaxNodes)
-		skip(in, 3)
-	}
-	return name, nodes, fell
-}
-
-func skip(in *wire.Reader, numbers int) {
-	for range numbers {
-		in.Uvarint()
-	}
-}
-
-// AppendTrailer appends the seeds, what an earlier release takes for an empty ledger of another epoch length, and the roster.
+// AppendTrailer appends the seeds, an empty ledger for earlier releases, and the roster.
 func (r *Roster) AppendTrailer(b []byte, seeds []string) []byte {
 	b = wire.AppendInt(b, len(seeds))
 	for _, seed := range seeds {
 		b = wire.AppendBytes(b, seed)
 	}
-	b = append(wire.AppendBool(append(b, 0, 0, 0, 0), r.Copied()), 0, 0)
+	b = migrate.AppendLedger(b, r.Copied())
 	parts := make([]part, len(r.blocks))
 	for i, h := range r.blocks {
 		parts[i] = part{h.prefix, ending, h.entries, []uint32{0}, h.horizon, h.known, h.falls, 0}
@@ -102,64 +78,14 @@ func (s *Saved) ReadTrailer(in *wire.Reader) {
 	for i := range s.seeds {
 		s.seeds[i] = string(in.Bytes(in.Len()))
 	}
-	isOld := in.Varint() != 0
-	in.Bool()
-	for range in.Int(in.Len()) {
-		readOldCount(in, 2)
-		skip(in, 2*in.Int(in.Len()))
-	}
-	if in.Len() == 0 {
-		return
-	}
-	skipByRegion(in)
-	if s.copied = in.Bool(); !isOld {
-		skip(in, 2)
+	ledger := migrate.ReadLedger(in)
+	if s.copied, s.keys = ledger.Copied, ledger.Keys; ledger.RosterFollows {
 		s.floors = readFloors(in)
-		skip(in, 2)
+		in.Uvarint() // the flags and the epoch of a roster message
+		in.Uvarint()
 		s.parts = readParts(in, 0)
 		s.hubs = readHubs(in)
 		orZero(in, ident.MaxRegions)
-	} else if rest := wire.NewReader(in.Take(in.Len())); rest.Len() > 0 {
-		if s.keys = readOldKeys(rest); rest.Err() != nil {
-			s.keys = nil // The counts do without them.
-		}
-	}
-}
-
-// readOldKeys reads the end of 25870f5's trailer: a region's last roll, and groups of nodes of which so many had fallen silent.
-func readOldKeys(in *wire.Reader) map[string]roll.Roll {
-	byRegion := map[string]roll.Roll{}
-	skipByRegion(in)
-	for range in.Int(in.Len()) {
-		row, keys := total.ReadRegion(in), slices.Concat(readOldRoll(in), readOldRoll(in))
-		skip(in, 4)
-		for range in.Int(in.Len()) {
-			if group := readOldRoll(in); in.Int(len(group)) == len(group) {
-				keys = append(keys, group...)
-			}
-			skip(in, 4)
-		}
-		if row.Leaving == 0 {
-			byRegion[row.Name] = roll.Of(keys...)
-		}
-	}
-	return byRegion
-}
-
-func readOldRoll(in *wire.Reader) (keys []roll.Key) {
-	var key roll.Key
-	for range in.Int(2*in.Len()) / 2 {
-		key += roll.Key(in.Uvarint())
-		keys = append(keys, key)
-	}
-	return keys
-}
-
-// skipByRegion skips a list of region ids that each have two numbers.
-func skipByRegion(in *wire.Reader) {
-	for range in.Int(in.Len()) {
-		in.Uint32()
-		skip(in, 2)
 	}
 }
 
