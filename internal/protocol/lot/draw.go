@@ -1,3 +1,7 @@
+// Package lot picks nodes for a task without anyone having to agree on it. Every
+// node works out the same lot. Within a region the best nodes are nearest to a
+// random point, so any node can find them through its contacts. Across the fleet,
+// regions are ranked first.
 package lot
 
 import (

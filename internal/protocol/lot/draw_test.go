@@ -1,6 +1,7 @@
 package lot
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -48,7 +49,7 @@ func TestEveryNodeOfARegionHoldsInTurn(t *testing.T) {
 	served := map[ident.ID]bool{}
 	for epoch := range int64(2000) {
 		point := Draw{Epoch: epoch}.Point(ids[0].Region)
-		served[slices.MinFunc(ids, Lot{Point: point}.Compare)] = true
+		served[slices.MinFunc(ids, func(a, b ident.ID) int { return cmp.Compare(a.Node^point, b.Node^point) })] = true
 	}
 	if len(served) < len(ids) {
 		t.Errorf("only %d nodes were ever drawn", len(served))

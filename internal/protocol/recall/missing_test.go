@@ -12,7 +12,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
-	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/recall"
 	"peerstat/internal/protocol/roster"
@@ -259,7 +258,8 @@ func TestMissingNamesAOneNodeRegionThoughAWatcherCrashed(t *testing.T) {
 	t.Parallel()
 	const nodes, lone = 70, 69
 	w := newWorld(t, scenario.Options{Seed: 19, Nodes: nodes}, inRegions(lone, 1))
-	point := lot.For(0, recall.RegionPrefix(w.s.Regions[1])).Point
+	lonely := recall.RegionPrefix(w.s.Regions[1])
+	point := ident.Mix(0, lonely.First().Node, uint64(lonely.First().Region)<<8|uint64(lonely.Depth()+1))
 	distance := func(m int) uint64 { return ident.Of(w.s.Regions[0], w.s.Nodes[m].Name).Node ^ point }
 	watcher := slices.MinFunc(w.members()[0], func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })
 	w.afterClose(3, 3*time.Second)

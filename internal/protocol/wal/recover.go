@@ -33,7 +33,7 @@ func (l *Log) Recover() (streams []Stream, err error) {
 		name, rest, _ := strings.Cut(file, ".")
 		number, _, _ := strings.Cut(rest, ".")
 		first, notNumber := strconv.ParseUint(number, 10, 64)
-		s := &segment{stream: name, first: first, written: true, err: fs.ErrClosed, numbered: strings.HasSuffix(file, numberedSuffix)}
+		s := &segment{stream: name, first: first, written: true, err: fs.ErrClosed}
 		isSegment := notNumber == nil && s.file() == file
 		if !isSegment && file != name+snapshotSuffix {
 			continue
@@ -72,8 +72,8 @@ var ErrDamaged = errors.New("is damaged")
 
 // ReadCheckpoint returns a recovered stream's last intact checkpoint and its number, or zeros.
 func (l *Log) ReadCheckpoint(stream string) (through uint64, data []byte) {
-	_ = l.readFrames(stream, func(number, kind uint64, payload []byte) { // ReadEntries fails too.
-		if kind == isCheckpoint && number > through {
+	_ = l.readFrames(stream, func(number uint64, isCheckpoint bool, payload []byte) { // ReadEntries fails too.
+		if isCheckpoint && number > through {
 			through, data = number, payload
 		}
 	})
@@ -83,16 +83,14 @@ func (l *Log) ReadCheckpoint(stream string) (through uint64, data []byte) {
 // ReadEntries visits a recovered stream's entries in order, those too that are covered. Numbers are missing where a fault or a power cut took entries.
 // It goes on past damage, and reports ErrDamaged at the end. Later entries of that file may then have too low a number.
 func (l *Log) ReadEntries(stream string, visit func(number uint64, entry []byte)) error {
-	return l.readFrames(stream, func(number, kind uint64, payload []byte) {
-		if kind != isCheckpoint {
+	return l.readFrames(stream, func(number uint64, isCheckpoint bool, payload []byte) {
+		if !isCheckpoint {
 			visit(number, payload)
 		}
 	})
 }
 
-const isCheckpoint = 1
-
-func (l *Log) readFrames(stream string, visit func(number, kind uint64, payload []byte)) (damage error) {
+func (l *Log) readFrames(stream string, visit func(number uint64, isCheckpoint bool, payload []byte)) (damage error) {
 	for _, s := range l.segmentsOf(stream) {
 		file, err := l.dir.Read(s.file())
 		if err != nil {
@@ -100,20 +98,18 @@ func (l *Log) readFrames(stream string, visit func(number, kind uint64, payload 
 		}
 		next, last := s.first, uint64(0)
 		for frame, intact := range disk.AllFrames(file) {
-			r, head := wire.NewReader(frame), next<<1
-			if next++; s.numbered {
-				head = r.Uvarint()
-			} else if bytes.HasPrefix(frame, []byte(checkpointMark)) {
+			r, number, isCheckpoint := wire.NewReader(frame), next, bytes.HasPrefix(frame, []byte(checkpointMark))
+			if isCheckpoint {
 				r.Take(len(checkpointMark))
-				head = r.Uvarint()<<1 | isCheckpoint
-				next = head>>1 + 1
+				number = r.Uvarint()
 			}
+			next = number + 1
 			if !intact || r.Err() != nil {
 				damage = fmt.Errorf("%s %w", s.file(), ErrDamaged)
 				continue
 			}
-			visit(head>>1, head&1, r.Rest())
-			last = max(last, head>>1)
+			visit(number, isCheckpoint, r.Rest())
+			last = max(last, number)
 		}
 		l.mu.Lock()
 		s.last, s.dirty = last, true // After a crash they may be in the page cache alone.

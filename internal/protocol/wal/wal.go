@@ -1,8 +1,7 @@
 // Package wal is a write-ahead log of named streams. A stream is numbered entries, and a snapshot that replaces those up to some number.
 //
-//	NAME.snapshot      one frame: format, the number of the last entry that it covers, data
-//	NAME.FIRST.log     a frame for each number from FIRST on: an entry's data, or checkpointMark and a checkpoint's number and data
-//	NAME.FIRST.v2.log  only read: a frame has twice its number, plus one for a checkpoint, and its data
+//	NAME.snapshot   one frame: format, the number of the last entry that it covers, data
+//	NAME.FIRST.log  a frame for each number from FIRST on: an entry's data, or checkpointMark and a checkpoint's number and data
 //
 // A checkpoint is a snapshot that is kept among the entries, and replaces none. So either outlasts damage to the other.
 //
@@ -94,19 +93,11 @@ type segment struct {
 	written, dirty bool
 	// err ends it. Recovery would take the entry that failed for damage, so none may follow.
 	err error
-	// numbered is set if each frame begins with its number.
-	numbered bool
 }
 
-func (s *segment) file() string {
-	suffix := logSuffix
-	if s.numbered {
-		suffix = numberedSuffix
-	}
-	return s.stream + "." + strconv.FormatUint(s.first, 10) + suffix
-}
+func (s *segment) file() string { return s.stream + "." + strconv.FormatUint(s.first, 10) + logSuffix }
 
-const logSuffix, numberedSuffix, snapshotSuffix = ".log", ".v2.log", ".snapshot"
+const logSuffix, snapshotSuffix = ".log", ".snapshot"
 
 type chunk struct {
 	*segment
