@@ -3,6 +3,8 @@ package link
 import (
 	"slices"
 	"time"
+
+	"peerstat/internal/base/clock"
 )
 
 // A node that is not told its address follows one rule: its address is one at which a knock arrives. A knock is a
@@ -18,11 +20,12 @@ const (
 	// A trial says hello every trialGap, but only four times in a round trip, and after soloRounds for the node's other addresses too. A guest's has guestRounds.
 	trialGap                             = 50 * time.Millisecond
 	soloRounds, trialRounds, guestRounds = 3, 30, 2
-	// Tests rest for shortestRest after a knock, and twice as long after each trial that finds no address.
-	shortestRest, longestRest = 2 * time.Second, 5 * time.Minute
 	// maxCandidates bounds the addresses that are tested, and the peers that wait to be witnesses.
 	maxCandidates = 8
 )
+
+// testRest is how long tests rest after a knock. It doubles after each trial that finds no address.
+var testRest = clock.Backoff{First: 2 * time.Second, Longest: 5 * time.Minute}
 
 type locator struct {
 	// chooses is set if the node finds its own address.
@@ -109,7 +112,7 @@ func (e *Endpoint) greetedAt(asked, source Addr) {
 		return
 	}
 	if asked.Reachable() && !slices.Contains(l.candidates(), asked) {
-		l.asked, l.rest, l.restUntil = asked, 0, min(l.restUntil, e.now.Mono+shortestRest)
+		l.asked, l.rest, l.restUntil = asked, 0, min(l.restUntil, e.now.Mono+testRest.First)
 	}
 	if e.tests() && l.rounds == 0 && e.now.Mono >= l.returnAt {
 		l.returnAt = e.now.Mono + 4*trialGap
@@ -127,7 +130,7 @@ func (e *Endpoint) knocked(m handshake) {
 	switch {
 	case m.claim == e.self.Addr:
 		l.knocks.put(m.asked, m.sent, e.now.Mono, maxAge, maxPaths)
-		l.proven, l.rest, l.restUntil = true, 0, e.now.Mono+shortestRest
+		l.proven, l.rest, l.restUntil = true, 0, e.now.Mono+testRest.First
 		l.waiting = slices.DeleteFunc(l.waiting, func(peer Addr) bool { return peer == m.asked })
 		if m.asked == l.witness {
 			l.misses, l.found, l.rounds = 0, Addr{}, 0
@@ -190,7 +193,7 @@ func (e *Endpoint) beginTrial(witness Addr) {
 
 func (e *Endpoint) restTests() {
 	l := &e.locator
-	l.rest = min(max(2*l.rest, shortestRest), longestRest)
+	l.rest = testRest.Next(l.rest)
 	l.restUntil = e.now.Mono + l.rest
 }
 

@@ -13,12 +13,7 @@ import (
 )
 
 const (
-	// An unconnected node says hello every firstHello, slowing to slowestHello.
-	firstHello, slowestHello = 200 * time.Millisecond, time.Second
-	// One that has never had a reply may be one of a crowd that fills the seeds' sockets. It waits firstJoin, which
-	// outlasts most round trips, and twice as long after every second round, up to slowestJoin.
-	firstJoin, slowestJoin = 250 * time.Millisecond, 4 * time.Second
-	// Its first singleRounds, which take 11 s, each go to one seed. Any other round goes to seedsAtOnce.
+	// A new node's first singleRounds, which take 11 s, each go to one seed. Any other round goes to seedsAtOnce.
 	// With short epochs it has one such round for each second of an epoch, or heavy loss would cost it its first answers.
 	singleRounds, seedsAtOnce = 9, 3
 	// One that another seed has referred asks its own up to ownSeedTries times more.
@@ -48,6 +43,16 @@ const (
 	largeFleet, seedsWithin = 1024, 2 * time.Minute
 	// maxSeeds bounds the seed addresses.
 	maxSeeds = 64
+)
+
+// These gaps double after every second round.
+var (
+	// helloGap is the time between the hellos of an unconnected node.
+	helloGap = clock.Backoff{First: 200 * time.Millisecond, Longest: time.Second}
+	// newcomerGap is for one that has never had a reply, and may be one of a crowd that fills the seeds' sockets. Its first outlasts most round trips.
+	newcomerGap = clock.Backoff{First: 250 * time.Millisecond, Longest: 4 * time.Second}
+	// seedGap is for one that has peers, and has yet to reach its seeds.
+	seedGap = clock.Backoff{First: 2 * helloGap.First, Longest: probeGap}
 )
 
 // Joiner finds the network: at the start, and again after a partition.
@@ -265,7 +270,7 @@ func (j *Joiner) askSeeds() time.Duration {
 				j.link.HelloAfar(a)
 			}
 		}
-		j.nextSeedRound = j.now.Mono + min(2*firstHello<<min(j.seedRounds/2, 8), probeGap)
+		j.nextSeedRound = j.now.Mono + seedGap.After(j.seedRounds/2)
 		j.seedRounds++
 	}
 	return j.nextSeedRound
@@ -276,7 +281,7 @@ func (j *Joiner) search() {
 	atSource := j.rounds%4 == 3
 	j.searchContacts(atSource)
 	isNew := j.heard == 0 && j.ownSeeds == 0
-	gap, atOnce, say := min(firstHello<<min(j.rounds/2, 8), slowestHello), seedsAtOnce, j.link.Hello
+	gap, atOnce, say := helloGap.After(j.rounds/2), seedsAtOnce, j.link.Hello
 	if isNew && j.referrals < maxReferrals {
 		say = j.link.Join
 	}
@@ -313,7 +318,7 @@ func (j *Joiner) searchContacts(atSource bool) {
 }
 
 func (j *Joiner) joinGap(tries int) time.Duration {
-	gap := min(firstJoin<<min(max(tries, 0)/2, 8), slowestJoin, max(j.link.Epoch()*2/5, slowestHello))
+	gap := min(newcomerGap.After(tries/2), max(j.link.Epoch()*2/5, helloGap.Longest))
 	return gap*3/4 + time.Duration(j.rand.Int64N(int64(gap/2)))
 }
 
@@ -348,7 +353,7 @@ func (j *Joiner) testAfar() time.Duration {
 		if !ok {
 			p, ok = j.Any()
 		}
-		if j.afar, j.afarAt, j.afarLeft = p.Addr, j.now.Mono+slowestHello+4*j.link.Queueing(), j.afarLeft-1; ok {
+		if j.afar, j.afarAt, j.afarLeft = p.Addr, j.now.Mono+helloGap.Longest+4*j.link.Queueing(), j.afarLeft-1; ok {
 			j.link.HelloAfar(p.Addr)
 		}
 	}

@@ -29,6 +29,9 @@ const (
 	newcomerTries = 4
 )
 
+// exchangeGap is the time between attempts at an exchange.
+var exchangeGap = clock.Backoff{First: compareAfter, Longest: 64 * time.Second}
+
 // turn is a part's place in an exchange. Numbers are part of the wire format.
 type turn uint8
 
@@ -186,7 +189,7 @@ func (r *Roster) stepExchanges() time.Duration {
 	}
 	// An overloaded node has usually missed nothing but time. But a new one's named writes wait for an exchange, so it has a few tries.
 	canWait := r.own.hadEarlierNames || x.tries >= 3
-	if x.next = r.now() + min(compareAfter<<min(x.tries, 6), 2*r.host.Epochs.Length); r.host.Link.Strained() && r.hasAllNames(r.home) && canWait {
+	if x.next = r.now() + min(exchangeGap.After(x.tries), 2*r.host.Epochs.Length); r.host.Link.Strained() && r.hasAllNames(r.home) && canWait {
 		x.next = r.now() + r.host.Epochs.Length
 		if x.tries++; x.tries%4 != 0 {
 			return x.next

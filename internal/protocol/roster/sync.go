@@ -26,6 +26,9 @@ const (
 	vouchedFor = time.Minute
 )
 
+// placeGap is the time between a node's requests for the floors of its part of the ring.
+var placeGap = clock.Backoff{First: offerEvery, Longest: 32 * time.Second}
+
 // The flags of a floors message.
 const (
 	wantsReply = 1 << iota
@@ -145,7 +148,7 @@ func (r *Roster) stepPlace() time.Duration {
 		return clock.Never
 	}
 	if r.now() >= s.placeAt {
-		s.placeAt = r.now() + offerEvery<<min(s.placeTries/2, 6) + 4*r.host.Link.Queueing()
+		s.placeAt = r.now() + placeGap.After(s.placeTries/2) + 4*r.host.Link.Queueing()
 		if near := r.host.Contacts.Toward(r.self, 1+s.placeTries%8); len(near) > 0 {
 			r.offerFloors(near[len(near)-1].Peer, wantsPlace)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 )
 
@@ -16,7 +17,7 @@ import (
 // so the node fetches the members that only one of the two has, and adds them to the other until that contains both.
 
 const (
-	// Members are fetched for a rival that has stood for mergeAfter. After each failure the wait doubles, up to longestCheckGap.
+	// Members are fetched for a rival that has stood for mergeAfter.
 	mergeAfter = 4 * beat
 	// One fetch asks at most maxFetches shelves.
 	maxFetches = 64
@@ -25,6 +26,9 @@ const (
 	// A copy that has proved to add nothing is not asked for again within containedFor, which spans two checks.
 	containedFor = 2*longestCheckGap + time.Minute
 )
+
+// mergeRetry is the wait after each fetch that has failed.
+var mergeRetry = clock.Backoff{First: mergeAfter, Longest: longestCheckGap}
 
 type rivals struct {
 	list  []*rival
@@ -178,7 +182,7 @@ func (s *Service) mergeRivals() {
 	s.fetchMembers(next.Key, next.apart, func(members []Row) {
 		s.merge(next, members, func(hasGrown bool) {
 			if v.merging = false; !hasGrown {
-				next.wait = min(2*next.wait, longestCheckGap)
+				next.wait = mergeRetry.Next(next.wait)
 			}
 			if next.mergeAt = s.Now.Mono + next.wait; !s.yields() {
 				s.mergeRivals()

@@ -12,9 +12,9 @@ import (
 const (
 	// A node that is in no majority's total by lateTotal after a close looks to its clock.
 	lateTotal = time.Second
-	// A node with cause for doubt polls pollPeers, and judges after pollTakes. The gaps double up to slowestPoll.
-	pollPeers              = 4
-	pollTakes, slowestPoll = 500 * time.Millisecond, 5 * time.Second
+	// A node with cause for doubt polls pollPeers, and judges after pollTakes.
+	pollPeers = 4
+	pollTakes = 500 * time.Millisecond
 	// A new process that finds peers silent makes up to firstPolls before it is counted, since they may drop what its clock has stamped.
 	firstPolls = 2
 	// Any other node that is left out asks one peer every spotCheck, since a late total is seldom its clock's fault.
@@ -34,6 +34,9 @@ const (
 	// A clock that is slewed away has lost its vouching before it is off by runsAwayBy.
 	runsAwayBy = 2 * time.Second
 )
+
+// pollGap is the time between polls while the doubt lasts.
+var pollGap = clock.Backoff{First: pollTakes, Longest: 5 * time.Second}
 
 // evidence is what is known of the clock since its last step.
 type evidence struct {
@@ -183,7 +186,7 @@ func (k *Keeper) pollClocks() time.Duration {
 	k.outdatePoll()
 	if k.gap == 0 || k.now.Mono >= k.polledAt+k.gap {
 		k.polledSkew, k.host.Link.Vouched = k.skew(), k.Vouched()
-		k.gap, k.polledAt, k.judging = min(max(2*k.gap, pollTakes), slowestPoll), k.now.Mono, true
+		k.gap, k.polledAt, k.judging = pollGap.Next(k.gap), k.now.Mono, true
 		k.polls++
 		k.askTheTime(pollPeers)
 		k.host.Polled()
