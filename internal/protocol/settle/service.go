@@ -6,7 +6,7 @@
 //
 // Every few seconds a node does the same for each shelf of which it holds any row:
 //
-//  1. It gives the first keeper the rows that that lacks. If it is the first keeper, it gives them to the others (sync.go).
+//  1. It gives the first keeper the rows that that lacks. If it is the first keeper, it gives them to the others (sync.go, receive.go).
 //  2. If it is the first keeper, it adds up each period that has grown, and puts the sum on the shelf above (sum.go).
 //  3. It drops the rows that are too old (expire.go) or that it has no room for (evict.go), and other nodes' rows if it is no keeper and all keepers have them.
 //
