@@ -23,7 +23,7 @@ type image struct {
 }
 
 func unpackImage(c *cluster) image {
-	archive := "oci-archive:" + os.Getenv(distVariable) + "/peerstat_1.2.3_oci.tar"
+	archive := "oci-archive:" + os.Getenv(distVariable) + "/peerstat_0.2.0_oci.tar"
 	run(c.t, "skopeo", "copy", archive, "oci:"+c.dir+"/layout:image")
 	run(c.t, "umoci", "unpack", "--image", c.dir+"/layout:image", c.dir+"/bundle")
 	unpacked := image{root: c.dir + "/bundle/rootfs"}

@@ -50,7 +50,7 @@ func runInNamespaces() error {
 		return err
 	}
 	defer os.RemoveAll(dist)
-	build := exec.Command("bash", "-c", `ARCHS=$(go env GOARCH) DIST=$0 ../build 1.2.3`, dist)
+	build := exec.Command("bash", "-c", `ARCHS=$(go env GOARCH) DIST=$0 ../build 0.2.0`, dist)
 	if out, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("deploy/build: %w\n%s", err, out)
 	}

@@ -10,7 +10,7 @@ labels:
 images:
   - name: peerstat
     newName: localhost/peerstat
-    newTag: 1.2.3
+    newTag: 0.2.0
 
 # These two get a new name whenever they change, so applying a change restarts the agents a few at a time.
 secretGenerator:

@@ -200,7 +200,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 		runtime.MemProfileRate = 0 // the samples take memory, and nobody could read them
 	}
 	cfg := o.agent
-	cfg.Log, cfg.Resolver, cfg.Version, cfg.MakeRoom = log, net.DefaultResolver, version(), makeRoom
+	cfg.Log, cfg.Resolver, cfg.Version, cfg.MakeRoom = log, net.DefaultResolver, version, makeRoom
 	if cfg.ForgetAfter <= 0 {
 		return usageErrorf("--forget-after must be above zero")
 	}

@@ -25,7 +25,7 @@ func Root(more ...*cobra.Command) *cobra.Command {
 		Long: `Peerstat gives fleet-wide quantiles and totals from any node, with no collector.
 
 Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`,
-		Version: version(),
+		Version: version,
 	}
 	root.AddCommand(
 		recordCommand(),

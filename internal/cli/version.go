@@ -3,21 +3,13 @@ package cli
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 )
 
-// release is set by packaging, with -ldflags "-X peerstat/internal/cli.release=1.2.3".
-var release string
-
-// version returns the release, or else what the Go toolchain recorded.
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && release == "" {
-		return info.Main.Version
-	}
-	return release
-}
+// version is this release's number. deploy/build reads it from the next line, and the changelog has a heading for it.
+// A build may take another, with -ldflags "-X peerstat/internal/cli.version=1.2.3".
+var version = "0.2.0"
 
 func versionCommand() *cobra.Command {
 	return &cobra.Command{
@@ -26,7 +18,7 @@ func versionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			_, err := fmt.Fprintf(cmd.OutOrStdout(), "peerstat %s (%s, %s/%s)\n",
-				version(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+				version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}
