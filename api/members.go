@@ -12,6 +12,36 @@ type Members struct {
 	Truncated bool `json:"truncated"`
 	// Next is MembersQuery's Page for the next page, or empty if this is the last. A page that has one may be short, or empty.
 	Next string `json:"next,omitempty"`
+	// Health is absent unless the query asks for Health or Problems.
+	Health *Health `json:"health,omitzero"`
+}
+
+// Health is what the running nodes have said of themselves, at most 10 s ago. It covers the query's region or else the fleet, and not only the page.
+type Health struct {
+	// Heard is how many nodes have answered.
+	Heard int `json:"heard"`
+	// Unheard is how many expected nodes have not. Their releases and problems are unknown.
+	Unheard int `json:"unheard"`
+	// OtherFormat is true while some agents have another datagram format. They cannot be asked.
+	OtherFormat bool `json:"other_format,omitempty"`
+	// Versions counts the heard nodes by release, the most common first. It has at most 64.
+	Versions []VersionCount `json:"versions"`
+	// WithProblems is how many nodes of the query's version have any. That includes an unheard node whose clock a peer finds wrong.
+	// Problems counts them by code, the most common first.
+	WithProblems int            `json:"with_problems"`
+	Problems     []ProblemCount `json:"problems"`
+}
+
+// VersionCount is how many nodes run a release.
+type VersionCount struct {
+	Version string `json:"version"`
+	Nodes   int    `json:"nodes"`
+}
+
+// ProblemCount is how many nodes have a problem.
+type ProblemCount struct {
+	Code  string `json:"code"`
+	Nodes int    `json:"nodes"`
 }
 
 // Member is one node.
@@ -28,6 +58,8 @@ type Member struct {
 	Reason string `json:"reason,omitempty"`
 	// LastCounted is the close of the last epoch that is known to have counted it.
 	LastCounted time.Time `json:"last_counted,omitzero"`
+	// Problems are those of the node's own Status, if the query asks for them. Their messages are empty unless it asks for Problems.
+	Problems []Problem `json:"problems,omitempty"`
 }
 
 // MemberStates are the values of Member's State.
@@ -36,6 +68,8 @@ var MemberStates = []string{"up", "silent", "late", "restarted", "stopped", "lef
 // MembersQuery selects members. An empty field selects all.
 type MembersQuery struct {
 	Region, State, Version string
+	// Health has every node asked for its release and problems. Problems does too, and selects the nodes that have any.
+	Health, Problems bool
 	// Limit is the most members on the page, or 0 for the agent's default.
 	Limit int
 	Page  string

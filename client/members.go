@@ -16,6 +16,11 @@ func (c *Client) Members(ctx context.Context, q api.MembersQuery) (api.Members, 
 			values.Set(name, value)
 		}
 	}
+	for name, isSet := range map[string]bool{"health": q.Health, "problems": q.Problems} {
+		if isSet {
+			values.Set(name, "true")
+		}
+	}
 	if q.Limit != 0 {
 		values.Set("limit", strconv.Itoa(q.Limit))
 	}
@@ -23,6 +28,7 @@ func (c *Client) Members(ctx context.Context, q api.MembersQuery) (api.Members, 
 }
 
 // AllMembers returns the pages from q's on as one. They may be of different epochs, and the result names the last.
+// Its Health is that of the page which heard from the fewest nodes.
 func (c *Client) AllMembers(ctx context.Context, q api.MembersQuery) (api.Members, error) {
 	all := api.Members{Members: []api.Member{}}
 	for {
@@ -31,6 +37,9 @@ func (c *Client) AllMembers(ctx context.Context, q api.MembersQuery) (api.Member
 			return api.Members{}, err
 		}
 		all.Epoch, all.Members, all.Truncated = page.Epoch, append(all.Members, page.Members...), all.Truncated || page.Truncated
+		if all.Health == nil || page.Health != nil && page.Health.Unheard >= all.Health.Unheard {
+			all.Health = page.Health
+		}
 		if q.Page = page.Next; q.Page == "" {
 			return all, nil
 		}

@@ -77,6 +77,7 @@ These decisions shape the rest.
 | [cold-starts](cold-starts.md) | How do three seeds welcome a whole fleet? |
 | [cheap-joining](cheap-joining.md) | Why did joining take 430 datagrams, and which of them are needed? |
 | [heard-but-not-counted](heard-but-not-counted.md) | How does a fleet know of nodes that no total has had? |
+| [the-fleets-problems](the-fleets-problems.md) | How does any node learn all nodes' releases and problems, at no cost to a calm fleet? |
 | [the-roster](the-roster.md) | Why does the fleet keep names and derive `expected`, and how is that affordable? |
 | [reports-that-disagree](reports-that-disagree.md) | Which copy of the names does a maker believe, and when was that wrong? |
 | [what-no-design-can-tell](what-no-design-can-tell.md) | Which faults can no design close, and what is the safe default of each? |

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"peerstat/api"
+	"peerstat/internal/protocol/node"
 )
 
 // quietPeriod is how long a problem that comes and goes stays out of the log after an entry.
@@ -74,6 +75,16 @@ func (ns *notices) snapshot() ([]api.Problem, map[string]uint64) {
 		problems = append(problems, api.Problem{Code: code, Message: message})
 	}
 	return problems, maps.Clone(ns.drops)
+}
+
+// ownProblems returns the problems that the node does not know of itself. The node calls it, so it must not drive the node.
+func (a *Agent) ownProblems() (all []node.Problem) {
+	a.diagnoseStarvation()
+	problems, _ := a.snapshot()
+	for _, p := range problems {
+		all = append(all, node.Problem(p))
+	}
+	return all
 }
 
 // starvedAbove is more than a healthy agent's timers are ever late, and enough to make its answers late.

@@ -25,6 +25,9 @@ type Welcome struct {
 	Referrals string
 }
 
+// IsOutOfStep reports whether the two clocks differ by so much that one side refuses the other's datagrams.
+func (w Welcome) IsOutOfStep() bool { return w.Ahead.Abs() > maxLead+w.RoundTrip/2 }
+
 // ReferralRoom is the most bytes of referrals in a Welcome. A Join is padded by as many, so that no reply is longer.
 const ReferralRoom = 200
 

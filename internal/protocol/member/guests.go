@@ -1,7 +1,9 @@
 package member
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -39,7 +41,7 @@ func (g *guests) forget(id ident.ID) {
 func (t *Table) heardGuest(p link.Peer) {
 	g, heard := &t.guests, Contact{Peer: p, Seen: t.now.Mono}
 	if known := t.contact(p.ID); known != nil {
-		heard.processes = known.processes
+		heard.processes, heard.greetedAt = known.processes, known.greetedAt
 	}
 	if g.get(p.ID) == nil || t.isContact(p.ID) {
 		t.Remove(p.ID.Prefix(ident.LeafDepth))
@@ -61,6 +63,18 @@ func (t *Table) contact(id ident.ID) *Contact {
 		return &(*list)[at]
 	}
 	return t.guests.get(id)
+}
+
+// Guests returns those that have lately called this node, in order of id. One that has just moved is among its last host's too.
+func (t *Table) Guests() (peers []link.Peer) {
+	ids := slices.AppendSeq(slices.Collect(maps.Keys(t.guests.young)), maps.Keys(t.guests.old))
+	slices.SortFunc(ids, ident.ID.Compare)
+	for _, id := range slices.Compact(ids) {
+		if c := t.guests.get(id); c.greetedAt > max(t.now.Mono-3*callGap, 0) {
+			peers = append(peers, c.Peer)
+		}
+	}
+	return peers
 }
 
 // HasGuests reports whether any node of the fleet is known to have been a guest.

@@ -187,6 +187,9 @@ func (g *Gossip) greeted(by link.Peer, r *wire.Reader) {
 	if c := g.contact(by.ID); c != nil {
 		reply[0] |= greetHolds
 		c.greeted = true // if the reply is lost, the peer greets again
+		if !c.Reachable() {
+			c.greetedAt = g.now.Mono
+		}
 	}
 	if flags&greetReply == 0 {
 		g.link.Send(by, link.KindGreet, reply)

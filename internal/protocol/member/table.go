@@ -48,6 +48,7 @@ type Contact struct {
 	Seen time.Duration
 	Down bool
 	// greeted is set once the peer knows that this process holds it, and greetings counts the tries to tell it, the last at greetedAt.
+	// A guest's greetedAt is when it last called this node.
 	greeted   bool
 	greetings uint8
 	greetedAt time.Duration

@@ -19,7 +19,7 @@ func (n *Node) newRoster(contacts *member.Table) *roster.Roster {
 	return roster.New(roster.Host{
 		Region: n.cfg.Region, Label: roster.Label{Name: n.cfg.Name, Release: n.cfg.Release[:min(len(n.cfg.Release), roster.MaxRelease)], Ephemeral: n.cfg.Ephemeral},
 		Epochs: n.epochs, Now: &n.now, Link: n.link, Contacts: contacts, Seed: n.cfg.Seed,
-		ForgetAfter: n.forgetAfter(), LeftOut: n.ownAbsence,
+		ForgetAfter: n.forgetAfter(), LeftOut: n.ownAbsence, Problems: n.allProblems,
 	})
 }
 
@@ -42,11 +42,42 @@ func (n *Node) stepRoster() time.Duration {
 func (n *Node) Members(now clock.Time, q roster.Query, done func(roster.List, error)) {
 	n.advance(now)
 	defer n.step()
-	if latest := n.Latest(now); latest.Total == nil {
+	latest := n.Latest(now)
+	switch t := latest.Total; {
+	case t == nil:
 		done(roster.List{}, &NoAnswerError{latest.Reason})
-	} else {
-		n.list(latest.Total, q, func(l roster.List) { done(l, nil) })
+	case q.OnlyProblems:
+		n.survey(t, q, func(h *roster.Health) { done(n.members.ListTroubled(h, t.Epoch, q), nil) })
+	case q.WithProblems:
+		var list roster.List
+		var health *roster.Health
+		pending := 2
+		join := func() {
+			if pending--; pending == 0 {
+				done(list.WithHealth(health), nil)
+			}
+		}
+		n.survey(t, q, func(h *roster.Health) { health = h; join() })
+		n.list(t, q, func(l roster.List) { list = l; join() })
+	default:
+		n.list(t, q, func(l roster.List) { done(l, nil) })
 	}
+}
+
+// survey fetches a total's regions only to learn how many nodes to expect in one. If it cannot, it has heard from none.
+func (n *Node) survey(t *total.Total, q roster.Query, done func(*roster.Health)) {
+	if q.Region == "" {
+		n.members.Survey(t, q, done)
+		return
+	}
+	n.recall.Unabridge(t, func(full *total.Total, err error) {
+		if err != nil {
+			done(&roster.Health{Unheard: t.Expected})
+			return
+		}
+		n.members.Survey(full, q, done)
+		n.recall.After(0, func() {}) // The roster has had its turn in this step.
+	})
 }
 
 // list gives an empty list, which is truncated, if a total's regions cannot be fetched.

@@ -8,16 +8,17 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/timekeeper"
 )
 
 // Problem is something wrong with this node, and how to mend it.
-type Problem struct{ Code, Message string }
+type Problem = roster.Problem
 
 // The codes of problems.
 const (
-	ProblemClock       = "clock"
+	ProblemClock       = roster.ProblemClock
 	ProblemEpochLength = "epoch_length"
 	ProblemUnreachable = "unreachable"
 	ProblemClash       = "name_clash"
@@ -74,6 +75,14 @@ func (n *Node) Status(now clock.Time) Status {
 	return s
 }
 
+// allProblems returns those of the node and of the program around it.
+func (n *Node) allProblems() []Problem {
+	if n.cfg.Problems == nil {
+		return slices.Clone(n.problems)
+	}
+	return slices.Concat(n.problems, n.cfg.Problems())
+}
+
 func (n *Node) problem(code string) int {
 	return slices.IndexFunc(n.problems, func(p Problem) bool { return p.Code == code })
 }
@@ -83,8 +92,8 @@ func (n *Node) report(code, message string) {
 		n.problems[at].Message = message
 		return
 	}
-	n.problems = append(n.problems, Problem{code, message})
-	n.out.Problem(Problem{code, message})
+	n.problems = append(n.problems, Problem{Code: code, Message: message})
+	n.out.Problem(Problem{Code: code, Message: message})
 }
 
 func (n *Node) withdraw(code string) {

@@ -75,9 +75,13 @@ type Member struct {
 	Reason                string
 	// LastCounted is the close of the last epoch that is known to count it, or the zero time.
 	LastSeen, LastCounted time.Time
+	// Problems are by code. They have messages only for a query of OnlyProblems.
+	Problems []Problem
 
 	entry entry
 }
+
+func (m Member) cursor() Cursor { return Cursor{m.Region, m.ID.Node} }
 
 // finding is an entry with what an epoch makes of it.
 type finding struct {
@@ -98,12 +102,17 @@ type question struct {
 	mayPass bool
 	// labelOnly asks any holder for the label of the node that has the prefix, and the name of its region.
 	labelOnly bool
+	// survey, if not nil, asks instead what the nodes in block say of themselves.
+	survey *surveyQuestion
 }
 
 func (q question) append(b []byte) []byte {
 	b = q.block.Append(wire.AppendInt(b, int(q.id)))
-	for _, n := range []int{int(q.epoch), q.counted, q.fleet, oneIf(q.absentOnly) | oneIf(q.mayPass)<<1 | oneIf(q.labelOnly)<<2} {
+	for _, n := range []int{int(q.epoch), q.counted, q.fleet, oneIf(q.absentOnly) | oneIf(q.mayPass)<<1 | oneIf(q.labelOnly)<<2 | oneIf(q.survey != nil)<<3} {
 		b = wire.AppendInt(b, n)
+	}
+	if q.survey != nil {
+		b = q.survey.append(b)
 	}
 	return b
 }
@@ -113,6 +122,9 @@ func readQuestion(in *wire.Reader) question {
 	q := question{id: in.Uvarint(), block: ident.ReadPrefix(in), epoch: int64(in.Int(1 << 32)), counted: in.Int(most), fleet: in.Int(most)}
 	flags := in.Uvarint()
 	q.absentOnly, q.mayPass, q.labelOnly = flags&1 != 0, flags&2 != 0, flags&4 != 0
+	if flags&8 != 0 {
+		q.survey = readSurveyQuestion(in)
+	}
 	return q
 }
 
@@ -125,6 +137,8 @@ type account struct {
 	known int
 	// region is set only for a question that is labelOnly.
 	region string
+	// health is set only for a survey.
+	health Health
 }
 
 // rollFor returns who is in a total from a copy's block, if this node can tell.
@@ -199,6 +213,11 @@ func (r *Roster) answer(asker link.Peer, body []byte) {
 	switch {
 	case in.Err() != nil:
 		return
+	case q.survey != nil:
+		if asker.ID != r.self {
+			r.joinSurvey(asker.ID, q, func(h *Health) { r.send(asker, link.KindList, h.append(account{}.append(nil, q.id))) })
+		}
+		return
 	case q.labelOnly:
 		a = r.labelOf(q.block)
 	case q.block.Depth() != ident.LeafDepth:
@@ -210,28 +229,42 @@ func (r *Roster) answer(asker link.Peer, body []byte) {
 		}
 	case !isAt(r.self, q.block.First()):
 		return
-	case r.own.Ends || !r.own.Joined:
-		a.findings = []finding{{r.ownEntry(up, 0), unanswering}}
 	default:
-		a.findings = []finding{{r.ownEntry(up, millis(r.host.Now.Wall)), r.host.LeftOut(q.epoch, q.fleet)}}
+		a.findings = []finding{r.ownFinding(q)}
 	}
 	if asker == r.host.Link.Self() {
 		r.queries.take(q.id, a)
 		return
 	}
-	b := wire.AppendInt(wire.AppendInt(wire.AppendInt(nil, int(q.id)), oneIf(a.proven)), a.known)
+	r.send(asker, link.KindList, a.append(nil, q.id))
+}
+
+// ownFinding is how this node stands in a question's total, by its own account.
+func (r *Roster) ownFinding(q question) finding {
+	if r.own.Ends || !r.own.Joined {
+		return finding{r.ownEntry(up, 0), unanswering}
+	}
+	return finding{r.ownEntry(up, millis(r.host.Now.Wall)), r.host.LeftOut(q.epoch, q.fleet)}
+}
+
+// append leaves out the health, which may follow.
+func (a account) append(b []byte, id uint64) []byte {
+	b = wire.AppendInt(wire.AppendInt(wire.AppendInt(b, int(id)), oneIf(a.proven)), a.known)
 	entries, why := make([]entry, len(a.findings)), make([]byte, len(a.findings))
 	for i, f := range a.findings {
 		entries[i], why[i] = f.entry, byte(f.cause)
 	}
-	r.send(asker, link.KindList, wire.AppendBytes(appendEntries(wire.AppendBytes(b, why), entries, true), a.region))
+	return wire.AppendBytes(appendEntries(wire.AppendBytes(b, why), entries, true), a.region)
 }
 
 func (r *Roster) handleList(body []byte) error {
 	in := wire.NewReader(body)
 	id, a := in.Uvarint(), account{proven: in.Uvarint()&1 != 0, known: in.Int(summary.MaxNodes)}
 	why, entries := in.Bytes(maxEntries), readEntries(in)
-	if a.region = string(in.Bytes(ident.MaxName)); in.Err() != nil || len(why) != len(entries) {
+	if a.region = string(in.Bytes(ident.MaxName)); in.Len() > 0 {
+		a.health = readHealth(in)
+	}
+	if in.Err() != nil || len(why) != len(entries) {
 		return wire.ErrMalformed
 	}
 	for i, e := range entries {

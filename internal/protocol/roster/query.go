@@ -2,12 +2,13 @@ package roster
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"time"
 
-	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/roll"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/link"
@@ -36,13 +37,21 @@ func (c Cursor) compare(other Cursor) int {
 	return cmp.Or(strings.Compare(c.Region, other.Region), cmp.Compare(c.Node, other.Node))
 }
 
+func (c Cursor) append(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(wire.AppendBytes(b, c.Region), c.Node)
+}
+
+func readCursor(in *wire.Reader) Cursor { return Cursor{string(in.Bytes(in.Len())), in.Uint64()} }
+
 // Query selects nodes. An empty field selects all.
 type Query struct {
 	Region, Release string
 	State           State
 	// Absent selects the nodes that are not Up.
 	Absent bool
-	From   Cursor
+	// WithProblems has the fleet surveyed beside the list. OnlyProblems does too, and selects the nodes that have any.
+	WithProblems, OnlyProblems bool
+	From                       Cursor
 	// Limit is at most MaxPage.
 	Limit int
 }
@@ -58,10 +67,13 @@ type List struct {
 	Truncated bool
 	// Next is where the next page begins, or nil if there is none. A page may be short and still have a next.
 	Next *Cursor
+	// Health is nil unless the query asked for problems.
+	Health *Health
 }
 
 type queries struct {
-	jobs []*job
+	jobs    []*job
+	surveys []*survey
 	// open are the questions that wait for answers.
 	open map[uint64]func(account)
 }
@@ -257,7 +269,7 @@ func (j *job) question(f *fetch, about ident.Prefix, absentOnly bool) question {
 }
 
 func (r *Roster) stepQueries() time.Duration {
-	next := clock.Never
+	next := r.stepSurveys()
 	r.queries.jobs = slices.DeleteFunc(r.queries.jobs, func(j *job) bool { return j.done && r.now() >= j.dueAt })
 	for _, j := range r.queries.jobs {
 		for moved := true; moved && !j.done; {
@@ -366,7 +378,7 @@ func (r *Roster) finish(j *job) {
 		l.Truncated = l.Truncated || !f.fits(f.best) || !f.best.proven && f.row.Counted < f.count.Expected
 		shortfalls[f.count.Name] += short
 		for _, o := range f.best.findings {
-			if m := f.member(o); j.selects(m) && (isSure || o.cause >= stoppedForGood) {
+			if m := o.member(f.count.Name, f.labels[o.key]); j.selects(m) && (isSure || o.cause >= stoppedForGood) {
 				l.Nodes = append(l.Nodes, m)
 			}
 		}
@@ -376,33 +388,37 @@ func (r *Roster) finish(j *job) {
 		l.Truncated = l.Truncated || isCovered && shortfalls[f.count.Name] < f.count.Expected-f.row.Counted
 	}
 	if len(l.Nodes) > j.Limit {
-		l.Next, l.Nodes = &Cursor{l.Nodes[j.Limit].Region, l.Nodes[j.Limit].ID.Node}, l.Nodes[:j.Limit]
+		l.Next, l.Nodes = new(l.Nodes[j.Limit].cursor()), l.Nodes[:j.Limit]
 	}
 	l.Truncated = l.Truncated || slices.ContainsFunc(l.Nodes, func(m Member) bool { return m.Name == "" })
-	slices.SortStableFunc(l.Nodes, func(a, b Member) int {
-		return cmp.Or(strings.Compare(a.Region, b.Region), strings.Compare(a.Name, b.Name))
-	})
+	sortByName(l.Nodes)
 	for _, done := range j.waiters {
 		done(*l)
 	}
 	j.done, j.waiters, j.blocks, j.dueAt = true, nil, nil, r.now()+min(listLasts, r.host.Epochs.Length)*time.Duration(oneIf(j.view != nil))
 }
 
+func sortByName(nodes []Member) {
+	slices.SortStableFunc(nodes, func(a, b Member) int {
+		return cmp.Or(strings.Compare(a.Region, b.Region), strings.Compare(a.Name, b.Name))
+	})
+}
+
 // selects keeps a node whose release is not known, so that the list says that it is truncated.
 func (j *job) selects(m Member) bool {
-	return j.From.compare(Cursor{m.Region, m.ID.Node}) <= 0 && cmp.Or(j.State, m.State) == m.State && (!j.Absent || m.State != Up) &&
+	return j.From.compare(m.cursor()) <= 0 && cmp.Or(j.State, m.State) == m.State && (!j.Absent || m.State != Up) &&
 		(cmp.Or(j.Release, m.Release) == m.Release || m.Name == "")
 }
 
-func (f *fetch) member(o finding) Member {
+func (o finding) member(region string, label *Label) Member {
 	m := Member{
-		ID: ident.ID{Region: f.prefix.First().Region, Node: uint64(o.key)}, Region: f.count.Name, entry: o.entry,
+		ID: ident.ID{Region: ident.RegionOf(region), Node: uint64(o.key)}, Region: region, entry: o.entry,
 		State: causes[o.cause].state, Reason: o.cause.Reason(), LastSeen: time.UnixMilli(max(o.stamp, o.counted*time.Duration(oneIf(o.state == up))).Milliseconds()),
 	}
 	if o.counted > 0 {
 		m.LastCounted = time.UnixMilli(o.counted.Milliseconds())
 	}
-	if label := f.labels[o.key]; label != nil {
+	if label != nil {
 		m.Name, m.Release = label.Name, label.Release
 		if o.since == 0 { // Its sightings may have been dropped with another epoch length.
 			m.LastSeen = time.UnixMilli(max(m.LastSeen.UnixMilli(), label.Said.Milliseconds()))

@@ -10,7 +10,7 @@
 //   - Every node keeps the last census as floors (floor.go, sync.go). A count falls only by a copy that has had that many names.
 //   - At each close, every copy is checked against the last total of a majority (review.go).
 //   - In a fleet of many regions it keeps those of only a few, and one for the fleet (wide.go, line.go). Totals then also say who carries its zone (zones.go).
-//   - Lists of nodes are fetched from the blocks (query.go).
+//   - Lists of nodes are fetched from the blocks (query.go). Their problems come from the nodes themselves (survey.go, health.go).
 //
 // Like the node that drives it, a Roster is a pure state machine, and is not safe for concurrent use.
 package roster
@@ -52,6 +52,8 @@ type Host struct {
 	ForgetAfter time.Duration
 	// LeftOut says why an epoch's total of so many nodes lacks this process, or Counted if it is not known to.
 	LeftOut func(epoch int64, counted int) Cause
+	// Problems returns those of the process, in a slice of its own.
+	Problems func() []Problem
 }
 
 // Roster is one node's part in keeping the names.

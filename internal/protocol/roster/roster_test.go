@@ -2,6 +2,7 @@ package roster
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -50,6 +51,7 @@ func newPair() (a, b *rig) {
 		g.Roster = New(Host{
 			Region: "fra", Label: Label{Name: name}, Epochs: testEpochs, Now: now, Link: link.New(self, 1, testEpochs.Length, now, g),
 			Contacts: member.NewTable(self.ID, now, rand.New(rand.NewPCG(1, 1))), LeftOut: func(int64, int) Cause { return Counted },
+			Problems: func() []Problem { return []Problem{{"log_unsaved", "the disk is full"}} },
 		})
 		g.put(floor{Count: total.Count{Name: "fra", Expected: 500}, id: self.ID.Region, named: g.closeOf(rigEpoch)})
 		g.followFloors()
@@ -169,7 +171,9 @@ func FuzzMessages(f *testing.F) {
 	seed.see(rigEpoch, keysOf(5))
 	seed.run(time.Second)
 	block := entriesMessage(isLabelled, rigEpoch, seed.partOf(seed.home, asking, 0, rigEpoch, 1), part{prefix: seed.home.prefix, entries: seed.home.entries})
+	survey := question{epoch: rigEpoch, survey: &surveyQuestion{last: math.MaxUint32, within: time.Second}}
 	for _, body := range [][]byte{
+		routed{seed.self, 2, seed.peer.host.Link.Self(), link.KindList, survey.append(nil)}.append(nil), new(seed.ownHealth(survey)).append(account{}.append(nil, 1)),
 		block, seed.floorsMessage(wantsReply, nil), seed.AppendOffer(nil, seed.self, rigEpoch, nil, new(Told), false), seed.AppendTrailer(nil, nil),
 		routed{seed.self, 2, seed.host.Link.Self(), link.KindRoster, block}.append(nil),
 		routed{seed.self, 2, seed.peer.host.Link.Self(), link.KindList, question{block: seed.home.prefix, epoch: rigEpoch}.append(nil)}.append(nil),

@@ -35,6 +35,8 @@ type script struct {
 	olderNames *api.Catalog
 	// lacks is a field of the history.
 	lacks []map[string]int64
+	// health is what the nodes say of themselves.
+	health *api.Health
 	// down refuses every request, as a proxy does.
 	down bool
 }
@@ -67,6 +69,7 @@ func newCanned(t *testing.T, s script) *canned {
 		return s.names
 	})
 	route("/v1/missing", func(script, url.Values) any { return api.Missing{} })
+	route("/v1/members", func(s script, _ url.Values) any { return api.Members{Members: []api.Member{}, Health: s.health} })
 	route("/v1/answer", func(s script, q url.Values) any {
 		return s.at(number(q, "epoch", number(q, "end", (s.epoch+1)*cannedSeconds)/cannedSeconds-1), q)
 	})

@@ -6,6 +6,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"peerstat/api"
+	"peerstat/client"
 	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 )
@@ -61,4 +63,49 @@ func TestNodesThatStoppedOrLeft(t *testing.T) {
 	page.picture("departed")
 	page.do(chromedp.Reload())
 	check()
+}
+
+func TestAnotherNodesProblemAndRelease(t *testing.T) {
+	t.Parallel()
+	page, args := newTab(t), append(loneAgent(t), "--region=fra")
+	address, _ := startAgent(t, append(args, "--name=edge-a")...)
+	agent, err := client.New(client.Config{Address: address})
+	testtool.Must(t, err)
+	s, err := agent.Status(t.Context())
+	testtool.Must(t, err)
+	args = append(args, "--join="+s.Advertise)
+	_, kill := startAgent(t, append(args, "--name=edge-b")...)
+	startAgent(t, append(args, "--name=edge-c", "--scrape=http://"+address+"/no-such-page", "--scrape-gauge=load")...)
+
+	page.do(chromedp.Navigate("http://" + address))
+	page.sees("#health", "problems on")
+	page.row("nodes", "edge-c", "fra", s.Version, "up")
+	page.sees("#nodes", "it replied 404")
+	page.sees("#fleet-note", "scrape_failed on 1")
+	page.row("versions", s.Version, "3", "100%")
+	page.picture("problems")
+
+	kill()
+	page.sees("#fleet-note", "1 expected node did not answer")
+	page.row("versions", "unknown: no answer", "1")
+	page.press("#versions button", s.Version)
+	page.row("nodes", "edge-a", "fra", s.Version, "up")
+	page.row("nodes", "edge-b", "fra", s.Version, "silent")
+	page.sees("#nodes", "scrape_failed")
+	page.picture("all-nodes")
+}
+
+func TestARolloutIsShown(t *testing.T) {
+	t.Parallel()
+	page := newTab(t)
+	c := newCanned(t, script{health: &api.Health{
+		Heard: 8, Unheard: 2, OtherFormat: true, Problems: []api.ProblemCount{},
+		Versions: []api.VersionCount{{Version: "0.3.0", Nodes: 5}, {Version: "0.2.0", Nodes: 3}},
+	}})
+	page.do(chromedp.Navigate(c.url))
+	page.sees("#health", "mixed versions")
+	page.row("versions", "0.3.0", "5", "50%")
+	page.row("versions", "0.2.0", "3", "30%")
+	page.row("versions", "unknown: no answer", "2", "20%")
+	page.sees("#fleet-note", "another datagram format")
 }

@@ -65,6 +65,7 @@ func mockAgent(t *testing.T, answer func() []byte, cut <-chan struct{}) string {
 	mux.HandleFunc("/v1/status", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"epoch_seconds":3600}`) })
 	mux.HandleFunc("/v1/names", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{}`) })
 	mux.HandleFunc("/v1/missing", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"nodes":[]}`) })
+	mux.HandleFunc("/v1/members", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"members":[]}`) })
 	mux.HandleFunc("/v1/history", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"answers":[]}`) })
 	mux.HandleFunc("/v1/answer", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, "%s", answer()) })
 	mux.HandleFunc("/v1/watch", func(w http.ResponseWriter, r *http.Request) {

@@ -1,11 +1,13 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"strings"
 
 	"peerstat/api"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/roster"
 )
 
@@ -35,11 +38,35 @@ func (s *Server) members(w http.ResponseWriter, r *http.Request) {
 		body.Members[i] = api.Member{
 			Name: m.Name, Region: m.Region, Version: m.Release, ID: m.ID.String(), State: string(m.State), Reason: m.Reason, LastCounted: m.LastCounted.UTC(),
 		}
+		for _, p := range m.Problems {
+			body.Members[i].Problems = append(body.Members[i].Problems, api.Problem(p))
+		}
+	}
+	if found.Health != nil {
+		body.Health = healthOf(found.Health)
 	}
 	if next := found.Next; next != nil {
 		body.Next = base64.RawURLEncoding.EncodeToString(append(binary.BigEndian.AppendUint64(nil, next.Node), next.Region...))
 	}
 	reply(w, http.StatusOK, body)
+}
+
+func healthOf(h *roster.Health) *api.Health {
+	body := &api.Health{
+		Heard: h.Heard, Unheard: h.Unheard, OtherFormat: h.OtherFormat, WithProblems: h.Troubled,
+		Versions: []api.VersionCount{}, Problems: []api.ProblemCount{},
+	}
+	for _, release := range mostCommonFirst(h.Releases) {
+		body.Versions = append(body.Versions, api.VersionCount{Version: release, Nodes: h.Releases[release]})
+	}
+	for _, code := range mostCommonFirst(h.Codes) {
+		body.Problems = append(body.Problems, api.ProblemCount{Code: code, Nodes: h.Codes[code]})
+	}
+	return body
+}
+
+func mostCommonFirst(counts map[string]int) []string {
+	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], strings.Compare(a, b)) })
 }
 
 func (s *Server) missing(w http.ResponseWriter, r *http.Request) {
@@ -91,6 +118,12 @@ func readMembersQuery(raw string) (roster.Query, error) {
 			if q.State = roster.State(value); !slices.Contains(api.MemberStates, value) {
 				return q, fmt.Errorf("the state %.64q must be one of %s", value, strings.Join(api.MemberStates, ", "))
 			}
+		case (name == "health" || name == "problems") && value != "true" && value != "false":
+			return q, fmt.Errorf("the parameter %s must be true or false", name)
+		case name == "health":
+			q.WithProblems = value == "true"
+		case name == "problems":
+			q.OnlyProblems = value == "true"
 		case name == "limit":
 			if q.Limit, err = strconv.Atoi(value); err != nil || q.Limit < 1 || q.Limit > roster.MaxPage {
 				return q, fmt.Errorf("the limit %.64q must be a number from 1 to %d", value, roster.MaxPage)
@@ -103,8 +136,12 @@ func readMembersQuery(raw string) (roster.Query, error) {
 			}
 			q.From = roster.Cursor{Region: string(b[8:]), Node: binary.BigEndian.Uint64(b)}
 		default:
-			return q, fmt.Errorf("unknown parameter %.64q: this route takes region, state, version, limit and page", name)
+			return q, fmt.Errorf("unknown parameter %.64q: this route takes region, state, version, health, problems, limit and page", name)
 		}
+	}
+	// A survey takes these to every node.
+	if longest := max(len(q.Region), len(q.Release), len(q.From.Region)); longest > ident.MaxName && (q.WithProblems || q.OnlyProblems) {
+		return q, fmt.Errorf("no region or version is longer than %d bytes", ident.MaxName)
 	}
 	return q, nil
 }
