@@ -41,7 +41,7 @@ Without it the fleet never had a calm epoch. That is one run each, so it suggest
 ## What is left
 
 - **Stepping aside** is still a patch, since it [costs an epoch](slow-hosts.md#stepping-aside) when a region's healthy hosts all fail.
-- **A few nodes miss the last revision.** That alone spoiled eight of the 24 epochs with stepping aside. [A patch](starved-writes-and-starts.md) for it has not been tried on real agents.
+- **A few nodes miss the last revision.** That alone spoiled eight of the 24 epochs with stepping aside. It has since been [made rarer](the-last-revision.md) in the simulator.
 - **No minute of 100,000 agents was final** two or three minutes after its end. Each said `owed: 6`. That is not traced.
 - **Totals** take 7 to 16 KB a node in a troubled epoch, in four or five versions.
 - No run had a cut site or a machine's power cut.

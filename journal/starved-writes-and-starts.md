@@ -92,6 +92,6 @@ A third to a half had not opened their port after 45 s. We first blamed the lock
 
 ## A missed revision
 
-In two epochs of that run of 20,000, two and four healthy nodes never got the last revision. A starved node may skip its check at the next close, so [we let it always make that one](starved-writes-and-starts-last-check.patch).
+In two epochs of that run of 20,000, two and four healthy nodes never got the last revision. A starved node may skip its check at the next close, so we let it always make that one.
 In a scripted fleet on saturated cores, 9 of 20 draws left a node behind without the change, and 11 with it. Those revisions came at 11 s or later, so that fleet may be the wrong test.
-A later run of 20,000 kept the traces of five such nodes, on busy hosts. Four had made no check at the next close. The fifth had, and was acknowledged, and still got nothing. The patch is not in the product, and is the first thing to try on real agents.
+A later run of 20,000 kept the traces of five such nodes, on busy hosts. Four had made no check at the next close. The fifth had, and was acknowledged, and still got nothing. That change was dropped, since [the cause was the parent's retries](the-last-revision.md).

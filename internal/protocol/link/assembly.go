@@ -236,4 +236,5 @@ func (e *Endpoint) ack(to Sender, kind Kind, id uint32, progress []byte) {
 		progress = append(progress, byte(kind)) // so that it is not taken for news of the live path
 	}
 	e.queue(to.Peer, Addr{}, byte(kindAck), head, progress)
+	e.retryWithAck(to.Peer)
 }
