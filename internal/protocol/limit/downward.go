@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	// A node that starts asks a peer every askGap. After catchUpWait it decides quotas by what it has.
+	// A node that starts asks a peer every askGap. Once none has sent it more for catchUpWait, it decides quotas by what it has.
 	askGap, catchUpWait = 400 * time.Millisecond, 3 * time.Second
 	// overdue is the share of an epoch, from its answer, after which a node asks for the list.
 	overdue = 0.35
 	// maxReferrals is how many a node follows as it starts.
 	maxReferrals = 64
-	// maxState is about the most postings in a reply.
-	maxState = 4 * maxRows
+	// maxPage is about the most postings in a reply. A node that starts first gets a short one, which soon shows it that more will come.
+	maxPage, firstPage = 4096, 64
 )
 
 // downward is whom a node gives the list to, and whom it has asked.
@@ -38,6 +38,15 @@ type downward struct {
 	// catchUpBy is zero once the gate decides quotas.
 	catchUpBy time.Duration
 	referrals int
+	fetch     fetch
+}
+
+// fetch is a comparison of ledgers that takes several pages. A node makes one at a time, since others would bring the same pages.
+type fetch struct {
+	from link.Peer
+	// The page that begins at the shard next has been asked for, and is given up at until.
+	next  byte
+	until time.Duration
 }
 
 type child struct {
@@ -110,8 +119,17 @@ func (s *Service) ask(peer link.Peer) {
 }
 
 func (s *Service) askNow(peer link.Peer) {
-	s.deliver(peer, appendChecksums(appendRank([]byte{formAsk}, s.list.rank), s.gate.Ledger.checksums()), s.part(1))
+	if !s.isFetching() {
+		s.askFrom(peer, 0)
+	}
 }
+
+func (s *Service) askFrom(peer link.Peer, shard byte) {
+	s.deliver(peer, appendChecksums(appendRank([]byte{formAsk, shard}, s.list.rank), s.gate.Ledger.checksums()), s.part(1))
+}
+
+// isFetching reports whether a peer is known to have more of the ledger, and is sending it.
+func (s *Service) isFetching() bool { return s.Now.Mono < s.down.fetch.until }
 
 // isCurrent reports whether the node has the ledger of one of the last two rounds.
 func (s *Service) isCurrent() bool { return s.down.isInStep && s.list.epoch >= s.open-2 }
@@ -133,37 +151,39 @@ func (s *Service) takeReferral(r *wire.Reader) error {
 }
 
 func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
-	has, checksums := readRank(r), readChecksums(r)
+	shard, has, checksums := r.Byte(), readRank(r), readChecksums(r)
 	if r.Err() != nil {
 		return r.Err()
 	}
-	if !s.isCurrent() {
+	if !s.isCurrent() && shard == 0 {
 		Refer(s.Link, from, []byte{formAsk}, s.Giver)
 	}
 	var encoded []byte
 	if s.list.outranks(has) {
 		encoded = s.list.encoded
 	}
-	which, postings := s.gate.Ledger.differing(&checksums, maxState)
-	body := appendRank(wire.AppendBool([]byte{formState}, s.isCurrent() && len(postings) < maxState), s.list.rank)
-	body = wire.AppendBytes(wire.AppendBytes(body, encoded), which)
-	s.deliver(from, appendPostings(body, postings), s.part(1))
+	most := maxPage
+	if shard == 0 && has == (rank{}) {
+		most = firstPage
+	}
+	p := s.gate.Ledger.differing(&checksums, shard, most)
+	body := appendRank(wire.AppendBool([]byte{formState, p.next}, s.isCurrent() && p.next == 0), s.list.rank)
+	body = wire.AppendBytes(wire.AppendBytes(body, encoded), p.shards)
+	s.deliver(from, appendPostings(body, p.postings), s.part(1))
 	return nil
 }
 
 func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
-	isInStep, has, encoded, which, postings := r.Bool(), readRank(r), r.Bytes(link.MaxMessage), r.Bytes(shards), readPostings(r)
+	next, isInStep, has, encoded := r.Byte(), r.Bool(), readRank(r), r.Bytes(link.MaxMessage)
+	p := page{r.Bytes(shards), readPostings(r), next}
 	if r.Err() != nil {
 		return r.Err()
 	}
-	s.gate.Ledger.reconcile(which, postings)
+	hasRisen := s.gate.Ledger.reconcile(p)
 	s.gate.Ledger.expire(s.closedAt())
-	if isInStep {
+	if s.followPage(from, p.next, hasRisen); isInStep {
 		s.down.isInStep = s.down.isInStep || has == s.list.rank
 		s.caughtUp()
-	}
-	if len(postings) >= maxState { // There is more.
-		s.askNow(from)
 	}
 	if len(encoded) == 0 {
 		return nil
@@ -173,6 +193,22 @@ func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
 		s.enforce(l, isInStep)
 	}
 	return err
+}
+
+// followPage asks for the page after a peer's, unless that one is no part of the fetch under way.
+// A node that is starting goes on waiting for as long as pages bring news.
+func (s *Service) followPage(from link.Peer, next byte, hasRisen bool) {
+	d, now := &s.down, s.Now.Mono
+	if s.isFetching() && (!from.Is(d.fetch.from) || next != 0 && next <= d.fetch.next) {
+		return
+	}
+	if d.fetch = (fetch{}); next != 0 {
+		d.fetch = fetch{from, next, now + s.part(1)}
+		s.askFrom(from, next)
+	}
+	if hasRisen && d.catchUpBy != 0 { // If this peer fails, or is not current itself, others are asked next.
+		d.catchUpBy = max(d.fetch.until, now) + catchUpWait
+	}
 }
 
 func (s *Service) caughtUp() {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/calendar"
+	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/limit"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/rollcall"
@@ -47,7 +48,7 @@ func newWorld(t *testing.T, o scenario.Options, plan limit.Plan) *world {
 	o.Seed, o.Nodes, o.Layout, o.Epochs = o.Seed+*seed, cmp.Or(o.Nodes, nodes), scenario.Equal, 200
 	s, err := scenario.New(o)
 	testtool.Must(t, err)
-	s.Regions, s.Seeds = s.Regions[:3], []int{0, 3, 6}
+	s.Regions, s.Seeds = s.Regions[:3], []int{0, min(3, o.Nodes/3), min(6, 2*o.Nodes/3)}
 	for i := range s.Nodes {
 		s.Nodes[i].Region, s.Nodes[i].Place = 3*i/o.Nodes, 3*i/o.Nodes
 	}
@@ -221,16 +222,100 @@ func TestANewAgentFindsTheLedgerWhereFewNodesHaveLimits(t *testing.T) {
 	}
 	for _, machine := range []int{29, 44, 29, 44} {
 		w.run(2*epoch+epoch*3/10-w.Now()%epoch, nil)
-		for w.Stop(machine); w.Running(machine); {
-			w.run(time.Second/10, nil)
-		}
-		w.Wipe(machine)
-		w.Start(machine, scenario.EmptyDisk)
+		w.stopAndWipe(machine)
 		w.run(epoch, func() {
 			if w.admits(machine, "acme", 1) {
 				t.Fatalf("#%d admits a spent key at %v", machine, w.Now())
 			}
 		})
+	}
+}
+
+// stopAndWipe ends a machine's process cleanly, and starts the next on an empty disk.
+func (w *world) stopAndWipe(machine int) {
+	for w.Stop(machine); w.Running(machine); {
+		w.run(time.Second/10, nil)
+	}
+	w.Wipe(machine)
+	w.Start(machine, scenario.EmptyDisk)
+}
+
+// Each node in turn is the only one with limits, so one of them is the root.
+func TestASpentQuotaOutlastsTheOnlyNodeWithLimits(t *testing.T) {
+	t.Parallel()
+	replacements := map[string]func(w *world, only int){
+		"a stop": (*world).stopAndWipe,
+		"a crash and ten minutes": func(w *world, only int) {
+			w.Kill(only)
+			w.Wipe(only)
+			w.run(60*epoch, nil)
+			w.Start(only, scenario.EmptyDisk)
+		},
+		"a deploy of all": func(w *world, only int) {
+			for i := range 6 {
+				w.stopAndWipe((only + 1 + i) % 6)
+				w.run(2*time.Second, nil)
+			}
+		},
+	}
+	for name, replace := range replacements {
+		for only := range 6 {
+			t.Run(fmt.Sprint(name, only), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, scenario.Options{Nodes: 6}, limit.Plan{})
+				w.Rules = func(machine int) []limit.Rule {
+					if machine != only {
+						return nil
+					}
+					return w.rules(quotaOf(5), 12*time.Hour)
+				}
+				if w.run(3*epoch, nil); !w.admits(only, "acme", 5) {
+					t.Fatal("a new key is denied")
+				}
+				w.run(2*epoch, nil)
+				replace(w, only)
+				w.run(3*epoch, func() {
+					if w.admits(only, "acme", 1) {
+						t.Fatalf("the spent key is admitted at %v", w.Now())
+					}
+				})
+				if !w.admits(only, "other", 1) {
+					t.Error("a key that has used nothing is denied")
+				}
+			})
+		}
+	}
+}
+
+func TestANewAgentAdmitsNoSpentKeyWhileALargeLedgerArrives(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	const keys = 40_000
+	keyOf := func(i int) string { return fmt.Sprintf("%032x", ident.Mix(uint64(i), 1, 2)) }
+	w := newWorld(t, scenario.Options{Day: scenario.Lossy, Bandwidth: new(2e6)}, quotaOf(1))
+	w.run(3*epoch, nil)
+	for i := range keys {
+		w.admits(i%nodes, keyOf(i), 1)
+	}
+	w.run(12*epoch, nil)
+	for _, machine := range []int{1, 4, 8} {
+		w.stopAndWipe(machine)
+		began, isReady := w.Now(), false
+		w.run(6*epoch, func() {
+			if isReady || !w.admits(machine, fmt.Sprint("new", w.Now()), 1) {
+				return
+			}
+			isReady = true
+			t.Logf("#%d decides quotas after %v", machine, w.Now()-began)
+			for i := range keys {
+				if w.admits(machine, keyOf(i), 1) {
+					t.Fatalf("#%d admits a spent key", machine)
+				}
+			}
+		})
+		if !isReady {
+			t.Errorf("#%d admits no new key", machine)
+		}
 	}
 }
 

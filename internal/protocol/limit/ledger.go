@@ -278,6 +278,9 @@ func (l *Ledger) expire(now int64) {
 	})
 }
 
+// hasShared reports whether the ledger has any account that the fleet knows of.
+func (l *Ledger) hasShared() bool { return l.checksums() != [shards]uint32{} }
+
 // checksums returns one for each shard. Full shards cannot be brought to agree, so all have the same.
 func (l *Ledger) checksums() (sums [shards]uint32) {
 	for i := range l.shards {
@@ -298,29 +301,44 @@ func (l *Ledger) checksum() (sum uint32) {
 	return sum
 }
 
-// differing returns the shards whose checksums are not those of a peer, and their postings, up to about so many.
-func (l *Ledger) differing(theirs *[shards]uint32, most int) (which []byte, postings []posting) {
-	for i, sum := range l.checksums() {
-		if sum != theirs[i] && len(postings) < most {
-			which = append(which, byte(i))
+// page is all the shared accounts of some shards.
+type page struct {
+	shards   []byte
+	postings []posting
+	// next is the shard at which a further page begins, or zero if this is the last.
+	next byte
+}
+
+// differing returns the shards from one on whose checksums are not those of a peer, until they have so many postings.
+func (l *Ledger) differing(theirs *[shards]uint32, from byte, most int) (p page) {
+	sums := l.checksums()
+	for i := int(from); i < shards && p.next == 0; i++ {
+		switch {
+		case sums[i] == theirs[i]:
+		case len(p.postings) >= most:
+			p.next = byte(i)
+		default:
+			p.shards = append(p.shards, byte(i))
 			l.shards[i].each(func(_ *shard, s Subject, a *account) {
 				if a.isShared() {
-					postings = append(postings, posting{Subject: s, standing: a.standing})
+					p.postings = append(p.postings, posting{Subject: s, standing: a.standing})
 				}
 			})
 		}
 	}
-	return which, sorted(postings)
+	p.postings = sorted(p.postings)
+	return p
 }
 
-// reconcile takes all that a peer has in some shards. Whatever this node knows better becomes news.
-func (l *Ledger) reconcile(which []byte, postings []posting) {
-	l.merge(postings, false)
-	theirs := make(map[Subject]standing, len(postings))
-	for _, p := range postings {
-		theirs[p.Subject] = p.standing
+// reconcile takes a peer's page, and reports whether any of it was new. Whatever this node knows better becomes news.
+func (l *Ledger) reconcile(p page) (hasRisen bool) {
+	hasRisen = len(l.merge(p.postings, false)) > 0
+	theirs := make(map[Subject]standing, len(p.postings))
+	for _, one := range p.postings {
+		theirs[one.Subject] = one.standing
 	}
-	for _, i := range which {
+	for _, i := range p.shards {
 		l.shards[i].each(func(_ *shard, s Subject, a *account) { a.isNews = a.isNews || a.standing != theirs[s] })
 	}
+	return hasRisen
 }

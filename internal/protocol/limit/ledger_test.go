@@ -56,7 +56,7 @@ func TestLedgersAgreeWhateverTheOrder(t *testing.T) {
 	if one.checksum() != other.checksum() || one.checksum() == half.checksum() {
 		t.Fatal("checksums do not tell whether ledgers are alike")
 	}
-	if half.reconcile(one.differing(new(half.checksums()), maxState)); half.checksums() != one.checksums() {
+	if half.reconcile(one.differing(new(half.checksums()), 0, maxPage)); half.checksums() != one.checksums() {
 		t.Error("a ledger differs from one that it has been reconciled with")
 	}
 	if one.expire(2e9); one.checksum() != 0 {

@@ -54,6 +54,11 @@ type upward struct {
 	parent     link.Peer
 	isReleased bool
 	wasParent  bool
+	// calledIn is the last epoch in which the service began or took a report. keepers are those that it has called as a root.
+	calledIn int64
+	keepers  []keeper
+	// hasHandedOver is set once a process that is stopping has reported.
+	hasHandedOver bool
 
 	serial     uint64
 	deliveries []delivery
@@ -203,7 +208,7 @@ func (s *Service) stepRound() time.Duration {
 		s.gate.Ledger.expire(s.closedAt())
 		s.release(share)
 	}
-	if s.version != 0 || len(s.down.children)+len(u.pile)+len(u.news) > 0 {
+	if s.takesPart() || len(u.pile)+len(u.news) > 0 {
 		s.flush(parent)
 	}
 	u.parent, u.isReleased, u.isDue, u.flushAt = parent, true, false, now+s.part(gatherWait)
@@ -297,7 +302,7 @@ func (s *Service) takeReport(from link.Sender, r *wire.Reader) error {
 		return link.ErrLimit
 	}
 	s.advance(m.epoch)
-	u.receipts[id] = s.open
+	u.receipts[id], u.calledIn = s.open, s.open
 	if m.epoch == s.open-1 {
 		u.versions = u.versions.plus(m.versions...)
 		s.adopt(from.Peer, m.has)
@@ -330,7 +335,7 @@ func (s *Service) stepRoot() time.Duration {
 	u.isDue, u.news = false, nil
 	// A side that has only just lost most of the fleet is often back by the next epoch. So the list stands, and the counts are carried.
 	isJustCut := s.list.epoch == side.Epoch-1 && 2*side.Counted < s.list.nodes
-	if s.list.epoch >= side.Epoch || isJustCut || s.version == 0 && len(s.down.children) == 0 {
+	if s.list.epoch >= side.Epoch || isJustCut || !s.takesPart() {
 		return clock.Never
 	}
 	reports, wait := u.versions.nodes(), max(s.part(rootWait), min(leastRootWait, s.part(lastWait)))
@@ -357,7 +362,8 @@ func (s *Service) stepRoot() time.Duration {
 	next.changes, next.omitted, next.versions = changes, next.omitted+omitted, u.versions
 	next.encoded = next.encode()
 	u.pile, u.versions, u.isReleased = map[Subject]*count{}, nil, false
-	s.enforce(next, true)
+	s.enforce(next, !s.isFetching())
+	s.callKeepers()
 	return clock.Never
 }
 
@@ -373,8 +379,10 @@ func (s *Service) handOver() time.Duration {
 		to, ok = s.Contact()
 	}
 	if ok {
-		if s.release(0); len(u.pile)+len(u.news) > 0 {
+		// A peer that lacks the ledger fetches it on any report.
+		if s.release(0); len(u.pile)+len(u.news) > 0 || !u.hasHandedOver && s.gate.Ledger.hasShared() {
 			s.flush(to)
+			u.hasHandedOver = true
 		}
 	}
 	return u.flushAt
