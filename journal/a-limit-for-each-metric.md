@@ -52,6 +52,33 @@ Four agents were given 80,000 new series an epoch, with a kill and a cut. They k
 
 An allowance for each node would bound what is taken before the next total. But 10,000 nodes that start with 2,000 series each would then be refused.
 
+### Before the history has been read
+
+At first a node took only its share of the limit unchecked. A flood used that up, and on busy hosts the node then refused confirmed series with 400, for 6 to 100 s. A fleet that restarted as a whole forgot that it was full.
+
+To a node that has not read the history, a series that a peer confirmed a second ago looks the same as a new one. It must take both, or refuse both.
+
+| Option | Verdict |
+| --- | --- |
+| Keep every node's list current | Not built. Every node of a healthy fleet would read two days by series, again and again. |
+| Answer 503 until the list has come | Not built. StatsD and scrapes cannot retry, and a log's other metrics would wait. |
+| Take everything until then | The flood makes the read slower, and a cut makes it endless. The metric would fold. |
+| **Take everything, until the fleet has three times what is full** | Chosen. The samples are the lowest hashes, so the last one gives the count at any size. That bound is the fleet's, so it holds for a flood on one node too. |
+
+A node now begins its read when it hears that the metric is full, and reports `metric_full` once it refuses. Until two reads agree, other nodes may still be taking series, so HTTP gets 503.
+
+Four agents on four cores had 20,000 customers and a flood of 40,000 new series a second, and all were killed after 63 s. These are single runs.
+
+| Build | Flood's series taken after the crash | Customers' writes refused |
+| --- | --: | --: |
+| bf50cd41 | Some 650,000 | 0 |
+| With the samples saved | Some 400,000 | 95, with 503 |
+| **With the list saved too** | 0 | 0 |
+
+Saving only the samples was not enough: the list came some 20 s after the restart, and the flood reached the bound meanwhile. Every total matched the ledger. These cores were too quick to show the old refusals, which a test with reads that never end does.
+
+**Left.** A node on an empty disk still takes series unchecked, and a peer whose list has long been still learns of them only at its next read.
+
 ## Shards by series: not built
 
 The aim was for readers of 10,000 nodes to have 250,000 series within 3 s, with no node sending over 2 MB. A metric still travels in one stripe, so all its series count the same nodes.

@@ -5,10 +5,25 @@ import (
 	"strings"
 	"time"
 
+	"peerstat/internal/agent/local"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
 )
+
+const neverFoldNote = "never-fold"
+
+// keepNeverFoldNotes saves the guard's note whenever that has changed, until ctx ends.
+func (a *Agent) keepNeverFoldNotes(ctx context.Context) {
+	notes := local.NewNotes()
+	defer close(notes)
+	go a.KeepNotes(ctx, neverFoldNote, notes)
+	for sleep(ctx, saveGap) {
+		if note := a.neverFold.Note(a.now().Wall); note != nil {
+			notes.Put(note)
+		}
+	}
+}
 
 // readSeries is what neverfold.Guard reads with.
 func (a *Agent) readSeries(span time.Duration) func(summary.Key, func(*summary.Metric)) {

@@ -32,7 +32,6 @@ None of these has a test yet.
 
 **Repeated on real agents, and not mended:**
 
-- A full `--never-fold` counter refuses series that the fleet has confirmed, until the node has read the history. At fe13705f that took 6 to 20 s, and once over 100. After a restart of the whole fleet it takes new series again, since its samples are not saved.
 - Among over 64 sites of one node, a root that is killed just after a close can take that epoch's `by=region` along.
 - At 100,000 agents, [no minute was final](../a-hundred-thousand-agents.md#what-is-left) two minutes after its end.
 - With 16 MiB of history and 13 MB of rows a minute, minutes are evicted before they settle, and never turn final.

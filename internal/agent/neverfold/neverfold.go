@@ -2,7 +2,8 @@
 //
 // A series is held while it has been written today or yesterday, in UTC. Nodes put samples of those into their headlines,
 // so each total tells every node whether a metric is full. A full metric still takes the series that this node has had,
-// and those that the fleet's history has, which the node reads once it needs them.
+// and those that the fleet's history has. Until the node has read that it cannot tell which are new,
+// and takes them all, unless the metric is flooded.
 package neverfold
 
 import (
@@ -23,6 +24,8 @@ const (
 	Span = 2 * day
 
 	day = 24 * time.Hour
+	// A metric is flooded with so many times the series that make it full. That is a third of what makes a sum fold.
+	flooded = 3
 	// The history is read again after firstGap, for series that other nodes took meanwhile, and ever more rarely once it brings no more.
 	firstGap, lastGap = 10 * time.Second, time.Hour
 	// Each node delays that read by up to readSpread for every node of the fleet, since a few keepers serve them all.
@@ -41,6 +44,9 @@ type Guard struct {
 	// own are the samples of this node's series. all has the fleet's too, but only as many as show that a metric is full.
 	own, all summary.Samples
 	metrics  map[summary.Key]*metric
+	// saved is what all was at the last Note, and hasListed is set if a list has grown since.
+	saved     summary.Samples
+	hasListed bool
 }
 
 type metric struct {
@@ -51,11 +57,13 @@ type metric struct {
 }
 
 type overflow struct {
-	// listed are the sorted hashes of the series in the fleet's history. It is nil until that has been read.
+	// listed are the sorted hashes of the series in the fleet's history, and of this node's. It is nil until that has been read.
 	listed []uint64
 	// unchecked counts the series that were taken before then.
 	unchecked int
-	// The history is next read at readAt, if a series is unknown.
+	// isSettled is set if the last read found no further series.
+	isSettled bool
+	// The history is next read at readAt, if it has not been or a series is unknown.
 	readAt, gap time.Duration
 	reading     bool
 }
@@ -97,17 +105,22 @@ func (g *Guard) Hear(now time.Duration, fleet summary.Samples, nodes int) {
 	defer g.mu.Unlock()
 	g.advance(now)
 	g.all, g.nodes = g.all.Plus(fleet.Between(g.today-1, g.today+1)), nodes
+	for key, m := range g.metrics {
+		if g.review(now, key); m.overflow != nil && m.listed == nil {
+			g.list(now, key, m.overflow)
+		}
+	}
 }
 
-// Full returns the metrics that this node writes and that are full, in order of name.
+// Full returns the metrics that this node writes and whose new series it refuses, in order of name.
 func (g *Guard) Full() (names []string) {
 	if g == nil {
 		return nil
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for key := range g.metrics {
-		if g.all.Full(key) {
+	for key, m := range g.metrics {
+		if m.overflow != nil && g.refuses(key, m, 0) {
 			names = append(names, key.String())
 		}
 	}
@@ -205,8 +218,13 @@ func (g *Guard) review(now time.Duration, key summary.Key) {
 	}
 }
 
-// hasRoom reports whether a series may be taken, beside so many others of its write. Until the history has been read
-// a full metric cannot tell which are new. It then takes this node's share of the limit, so that a restart loses nothing.
+// refuses reports whether a full metric takes only the series that the node knows of, once it has taken so many more.
+// A flooded one still takes this node's share of the limit unchecked, so that a restart loses nothing.
+func (g *Guard) refuses(key summary.Key, m *metric, more int) bool {
+	return m.listed != nil || g.all.Fill(key) >= flooded && m.unchecked+more >= key.Kind.SeriesLimit()/max(g.nodes, 4)
+}
+
+// hasRoom reports whether a series may be taken, beside so many others of its write.
 func (g *Guard) hasRoom(now time.Duration, m *metric, s series, beside int) bool {
 	hash := s.labels.Hash()
 	if _, written := m.written[hash]; written || m.overflow == nil {
@@ -215,31 +233,36 @@ func (g *Guard) hasRoom(now time.Duration, m *metric, s series, beside int) bool
 	if _, listed := slices.BinarySearch(m.listed, hash); listed {
 		return true
 	}
-	if !m.reading && now >= m.readAt {
-		g.list(now, s.key, m.overflow)
-	}
-	return m.listed == nil && m.unchecked+beside < s.key.Kind.SeriesLimit()/max(g.nodes, 4)
+	g.list(now, s.key, m.overflow)
+	return !g.refuses(s.key, m, beside)
 }
 
-// list reads a metric's series from the fleet's history.
+// list reads a metric's series from the fleet's history, if that is due.
 func (g *Guard) list(now time.Duration, key summary.Key, o *overflow) {
+	if o.reading || now < o.readAt {
+		return
+	}
+	before, own := o.listed, slices.Collect(maps.Keys(g.metrics[key].written))
 	o.reading, o.readAt = true, now+o.gap+rand.N(readSpread*time.Duration(g.nodes)+1)
 	g.read(key, func(history *summary.Metric) {
-		var listed []uint64
-		if history != nil {
-			listed = make([]uint64, len(history.Series))
-			for i := range listed {
-				listed[i] = history.Series[i].Labels.Hash()
+		listed := before
+		if history != nil { // Inside a cut a read may find less, so it only adds.
+			listed = slices.Grow(slices.Concat(before, own), len(history.Series)+1)
+			for i := range history.Series {
+				listed = append(listed, history.Series[i].Labels.Hash())
 			}
 			slices.Sort(listed)
+			listed = slices.Clone(slices.Compact(listed))
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if o.reading = false; listed != nil && len(listed) == len(o.listed) {
-			o.gap = min(2*o.gap, lastGap)
-		}
-		if len(listed) >= len(o.listed) { // Inside a cut a read may find less.
-			o.listed = listed
+		o.reading, o.listed = false, listed
+		if history != nil {
+			if o.isSettled = len(listed) == len(before); o.isSettled {
+				o.gap = min(2*o.gap, lastGap)
+			} else {
+				o.gap, g.hasListed = firstGap, true
+			}
 		}
 	})
 }
@@ -258,13 +281,14 @@ func (g *Guard) take(fresh []series) {
 
 func (g *Guard) refusal(first series, count int) *summary.RefusedError {
 	detail := fmt.Sprintf("it is named in --never-fold, and has had over %d series since yesterday began in UTC. ", first.key.Kind.SeriesLimit())
-	if g.metrics[first.key].listed == nil {
-		detail += "This node has yet to read which those are, and cannot take"
+	isSettled := g.metrics[first.key].isSettled
+	if isSettled {
+		detail += "It takes only those that this node has found in the history, and not"
 	} else {
-		detail += "It takes only those that this node has found in the history so far, and not"
+		detail += "This node is still reading which those are, and so far cannot take"
 	}
 	if detail += fmt.Sprintf(" %.200s", first.labels); count > 1 {
 		detail += fmt.Sprintf(" and %d more", count-1)
 	}
-	return &summary.RefusedError{Key: first.key, Cause: summary.ErrFull, Detail: detail, Series: count}
+	return &summary.RefusedError{Key: first.key, Cause: summary.ErrFull, Detail: detail, Series: count, MayPass: !isSettled}
 }

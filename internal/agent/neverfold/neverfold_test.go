@@ -21,10 +21,11 @@ var (
 // fleet is some guards, and the history of what they have admitted.
 type fleet struct {
 	*testing.T
-	guards  []*Guard
-	now     time.Duration
-	history summary.Readings
-	reads   []func(*summary.Metric)
+	guards    []*Guard
+	now       time.Duration
+	history   summary.Readings
+	reads     []func(*summary.Metric)
+	readsHang bool
 }
 
 func newFleet(t *testing.T, nodes int) *fleet {
@@ -50,6 +51,9 @@ func (f *fleet) epoch() {
 	}
 	for _, g := range f.guards {
 		g.Hear(f.now, total, len(f.guards))
+	}
+	if f.readsHang {
+		return
 	}
 	for _, done := range f.reads {
 		done(f.metric())
@@ -153,16 +157,79 @@ func TestAWriteThatMaySkipNewSeriesKeepsTheRestAndIsFlagged(t *testing.T) {
 	}
 }
 
-func TestANodeThatCannotReadTheHistoryTakesOnlyItsShare(t *testing.T) {
+// Reads of the history never end here, and one node has the whole flood.
+func TestANodeThatCannotReadTheHistoryRefusesNothingUntilTheMetricIsFlooded(t *testing.T) {
 	f := newFleet(t, 8)
-	f.fill()
+	f.readsHang = true
+	const customers, step = 2000, 1000
+	taken := 0
+	for ; taken < 10*limit && f.write(1, taken, taken+step) == nil; taken += step {
+		f.epoch()
+		if from := taken / step % 10 * customers / 10; taken > customers && taken < 3*limit {
+			if refusal := f.write(1+taken/step%7, from, from+customers/10); refusal != nil || f.guards[1].Full() != nil {
+				t.Fatalf("with %d series, %q are full, and a customer's write gets %v", taken, f.guards[1].Full(), refusal)
+			}
+		}
+	}
+	if taken > 5*limit || len(f.metric().Series) != taken {
+		t.Errorf("%d series were taken, and %d kept", taken, len(f.metric().Series))
+	}
 	f.guards[0] = f.newGuard()
 	f.epoch()
-	if refusal := f.write(0, 5*limit, 5*limit+limit/8); refusal != nil {
-		t.Error(refusal)
+	if refusal := f.write(0, 0, limit/8); refusal != nil {
+		t.Errorf("after a restart, the node's share gets %v", refusal)
 	}
-	if refusal := f.write(0, 6*limit, 6*limit+1); refusal == nil || !strings.Contains(refusal.Error(), "yet to read") {
+	if refusal := f.write(0, limit, limit+1); refusal == nil || !refusal.MayPass || !strings.Contains(refusal.Error(), "still reading") || f.guards[0].Full() == nil {
 		t.Errorf("the refusal is %v", refusal)
+	}
+}
+
+func TestASeriesThatAnotherNodeTookMeanwhileIsNotRefusedForGood(t *testing.T) {
+	f := newFleet(t, 2)
+	taken := f.fill()
+	f.guards[1] = f.newGuard()
+	if refusal := f.write(1, 9*limit, 9*limit+1); refusal != nil {
+		t.Fatal(refusal)
+	}
+	for try := 0; ; try++ {
+		refusal := f.write(0, 9*limit, 9*limit+1)
+		if refusal == nil {
+			break
+		}
+		if f.epoch(); !refusal.MayPass || try == 3 {
+			t.Fatalf("try %d gets %v", try, refusal)
+		}
+	}
+	for try := 0; f.write(0, taken+limit, taken+limit+1).MayPass; try++ {
+		if f.epoch(); try == 3 {
+			t.Fatal("a new series may still pass")
+		}
+	}
+}
+
+func TestTheNextProcessKnowsAFullMetricsSeriesAtOnce(t *testing.T) {
+	f := newFleet(t, 2)
+	taken := f.fill()
+	f.epoch()
+	note := f.guards[0].Note(f.now)
+	if f.guards[0].Note(f.now) != nil {
+		t.Error("a note is made though nothing has changed")
+	}
+	for length := 0; length < len(note); length += 997 {
+		f.newGuard().Recall(f.now, note[:length], 2)
+	}
+	for days, wantFull := range []bool{true, true, false} {
+		f.guards[0] = f.newGuard()
+		f.guards[0].Recall(f.now, note, 2)
+		if refusal := f.write(0, 0, taken); refusal != nil {
+			t.Errorf("after %d days: %v", days, refusal)
+		}
+		f.guards[0] = f.newGuard()
+		f.guards[0].Recall(f.now, note, 2)
+		if full := f.write(0, 9*limit, 9*limit+1) != nil; full != wantFull {
+			t.Errorf("after %d days, full is %v", days, full)
+		}
+		f.now += day
 	}
 }
 

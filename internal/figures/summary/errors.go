@@ -22,6 +22,8 @@ type RefusedError struct {
 	Detail string
 	// Series is how many have no room, with ErrFull.
 	Series int
+	// MayPass is set, with ErrFull, if other nodes may have had those series, so that a later try may be taken.
+	MayPass bool
 }
 
 func (e *RefusedError) Error() string { return fmt.Sprintf("%s: %v: %s", e.Key, e.Cause, e.Detail) }

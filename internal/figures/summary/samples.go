@@ -95,7 +95,14 @@ func (ss Samples) Between(first, last uint16) Samples {
 }
 
 // Full reports whether a metric has more series than its limit. It does once the metric has about a third more.
-func (ss Samples) Full(key Key) bool {
-	first := sort.Search(len(ss)/sampleSize, func(i int) bool { return ss.at(i).metric() >= key.sampled() })
-	return (first+fullSamples)*sampleSize <= len(ss) && ss.at(first+fullSamples-1).metric() == key.sampled()
+func (ss Samples) Full(key Key) bool { return ss.Fill(key) >= 1 }
+
+// Fill returns about how many times a metric has the series that make it full, or 0 if it is not full.
+// A full metric keeps the samples with the lowest hashes, so the more series it has, the lower the last one is.
+func (ss Samples) Fill(key Key) float64 {
+	last := sort.Search(len(ss)/sampleSize, func(i int) bool { return ss.at(i).metric() >= key.sampled() }) + fullSamples - 1
+	if last >= len(ss)/sampleSize || ss.at(last).metric() != key.sampled() {
+		return 0
+	}
+	return (1 << seriesBits) / float64(ss.at(last).series()%(1<<seriesBits)+1)
 }

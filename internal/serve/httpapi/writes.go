@@ -70,6 +70,9 @@ func (s *Server) record(body []byte, firstTry, skipNewSeries bool) (pending agen
 		if !errors.Is(err, summary.ErrLimit) || writes.at != 0 { // The node has flagged that.
 			_, _ = s.agent.Record(writes.epoch, refusal(body)) // fails only if the epoch takes no writes
 		}
+		if full, ok := errors.AsType[*summary.RefusedError](err); ok && full.MayPass {
+			refused.StatusCode = http.StatusServiceUnavailable
+		}
 		s.agent.Drop("http_bad_readings", 1)
 	}
 	return pending, refused
