@@ -63,6 +63,40 @@ Use is handed from child to parent by an acknowledged message. No such hand-over
 | 50 schedules of cuts, pauses and stops that begin between rounds | None |
 | 50 with crashes too, at any moment and at 10% loss | 26 too few to 272 too many; 6 were over by more than 12 |
 
+### Why that error stays
+
+We looked again at whether faults at any moment could cost nothing. These are 100 schedules each, with the same traffic, at bf50cd41.
+
+| Faults, at any moment | Schedules with an error | Too few to too many |
+| --- | --: | --- |
+| Cuts, pauses and stops | 14 | 308 to 149 |
+| The same at 10% loss | 25 | 63 to 399 |
+| Crashes too, with no loss | Most, by a few | 43 to 431 |
+
+There are three causes, and in each a node meets two histories that look the same to it.
+
+| The node sees | One history | The other | To tell them apart takes |
+| --- | --- | --- | --- |
+| No acknowledgement of its report | The report was lost, so it must be sent elsewhere. | Only the acknowledgement was, so that would double it. | A number on each amount that the root remembers, or waiting for a peer that may be dead |
+| Two sums for a key, after a root was cut off | The higher includes the lower. | Each root added other use to one older sum. | A sum for each root, or agreement before booking |
+| Its saved ledger, after a crash | It admitted nothing since the save. | It admitted a second's requests. | A write to disk before each reply |
+
+A total for each node and key would settle the first two, and is the ledger that was rejected above for its cost. So the test keeps its bound of three epochs' use, and the manual says not to bill by quotas.
+
+### Who has the ledger
+
+It was on the nodes with limits, and on their paths to the root. If the root alone had limits, a clean stop on an ephemeral disk opened every quota for good.
+
+| Option | Verdict |
+| --- | --- |
+| Every node keeps it | Not built. One agent's limits would cost a report, a list and up to 260,000 accounts on every node. |
+| Whoever has a ledger keeps reporting | Not built. Each new tree recruits new relays, so that ends the same way. |
+| Only hand it over at a stop | A crash loses it. |
+| **A root with under two children reports to two peers** | Chosen, with the hand-over. A report already makes its taker fetch the ledger and report upwards. It now does so for six more epochs, so the next root hears of it. |
+
+A new agent gave up on the ledger after 3 s, and each of its repeated asks began another transfer of the same 32,768 postings. Waiting while pages came was not enough: on links of 2 Mbit/s at 10% loss, with 40,000 keys, the copies took 18 s, and once starved the fetch until it gave up at 34 s.
+With one fetch at a time it takes 6 to 8 s. Pages now have a cursor, since shards in which the asker knows more would otherwise fill every page.
+
 ## Envoy's package
 
 `github.com/envoyproxy/go-control-plane/envoy` v1.40.0 took the program from 44.2 to 51.5 MB, and an idle agent from 25.2–27.0 MB to 29.8–30.8 MB, in three alternating runs. It also raised OpenTelemetry's version.
