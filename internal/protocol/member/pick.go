@@ -1,10 +1,6 @@
 package member
 
 import (
-	"slices"
-	"time"
-
-	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/link"
 )
 
@@ -66,31 +62,6 @@ func (t *Table) Representative() (chosen link.Peer, ok bool) {
 
 // HasLost reports whether any contact has been found silent since the process began.
 func (t *Table) HasLost() bool { return t.lost != 0 }
-
-// Several returns up to n live contacts at random, each at another address, from home and abroad in turn.
-func (t *Table) Several(n int) (peers []link.Peer) {
-	lists := [2][]Contact{slices.Clone(t.home), slices.Clone(t.far)}
-	for turn := 0; len(peers) < n && Live(lists[0])+Live(lists[1]) > 0; turn++ {
-		if p, ok := t.Pick(lists[turn%2]); ok {
-			peers = append(peers, p)
-			for i := range lists {
-				lists[i] = slices.DeleteFunc(lists[i], func(c Contact) bool { return c.Addr == p.Addr })
-			}
-		}
-	}
-	return peers
-}
-
-// Freshest returns the contact in a region that is last known to have been up, if that was within some time.
-func (t *Table) Freshest(region uint32, within time.Duration) (p link.Peer, ok bool) {
-	since := t.now.Mono - within
-	for _, c := range t.In(ident.ID{Region: region}.Prefix(ident.RegionDepth)) {
-		if !c.Down && c.Seen >= since {
-			p, ok, since = c.Peer, true, c.Seen
-		}
-	}
-	return p, ok
-}
 
 // Any returns a live contact at random, from the node's own region if it has one.
 func (t *Table) Any() (link.Peer, bool) {

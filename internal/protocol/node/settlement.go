@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
@@ -57,13 +56,6 @@ func (n *Node) newSettlement() *settle.Service {
 		Taken: n.taken, Lost: func(key settle.Key) { n.book.Lost(key) }, Outranked: n.clones.Outlived, IsApart: func() bool { return !n.isWithMost() },
 		Newest: func() time.Duration { return n.epochs.Open(n.time.Counted()) },
 	})
-}
-
-// ReadSettled reads the fleet's settled rows. It calls done once, which must not call the node.
-func (n *Node) ReadSettled(now clock.Time, q settle.Query, done func([]settle.Row, error)) {
-	n.advance(now)
-	n.settlement.Read(q, done)
-	n.step()
 }
 
 // Rows counts the rows that the node holds for settlement. A node by itself has no peer to wait for.

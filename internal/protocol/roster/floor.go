@@ -164,9 +164,6 @@ func (fs *Floors) Running() int { return fs.running }
 // Sizes returns the regions that are expected to have nodes, by name. In a wide fleet they are the hubs. The caller must not change it.
 func (fs *Floors) Sizes() []Sized { return fs.sizes }
 
-// RegionCount returns how many regions a wide fleet has, or 0 if the process has not learned that.
-func (fs *Floors) RegionCount() int { return fs.regions }
-
 // Size returns the nodes expected in a region, and in the fleet.
 func (fs *Floors) Size(region uint32) (nodes, fleet int) {
 	at, found := fs.byID[region]

@@ -60,8 +60,6 @@ type Own struct {
 type Fleet struct {
 	// Expected returns how many nodes the fleet is expected to have.
 	Expected func() int
-	// IsAway reports whether a node is known to have stopped, or to be missing from a majority's total.
-	IsAway func(ident.ID) bool
 	// Ended is told of each summary that is handed to this node.
 	Ended func(summary.Head)
 	// LastMajority returns how many were in the last majority's total that counted this node, and its monotonic time.
