@@ -31,7 +31,7 @@ if the demo could not run.`,
 			if !cmd.Flags().Changed("seed") {
 				c.Seed = rand.Uint64N(1_000_000)
 			}
-			return demo.Exec(c)
+			return demo.Exec(cmd.Context(), c)
 		},
 	}
 	flags := cmd.Flags()

@@ -3,6 +3,7 @@
 package demo
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -31,8 +32,8 @@ type Settings struct {
 	CutAfter, CutFor int64
 }
 
-// Exec replaces this process with peerstat-demo, which will run this program as its agents. It returns only if that fails.
-func Exec(s Settings) error {
+// Exec replaces this process with peerstat-demo, which will run this program as its agents. It returns only if that fails, or if ctx ends first.
+func Exec(ctx context.Context, s Settings) error {
 	self, err := os.Executable()
 	if err != nil {
 		return err
@@ -42,15 +43,22 @@ func Exec(s Settings) error {
 	if err != nil {
 		return fmt.Errorf("the demo's flags must be finite numbers: %w", err)
 	}
-	path, err := find(filepath.Dir(self))
-	if err != nil {
-		return err
+	path, err := find(ctx, filepath.Dir(self))
+	for tries := 1; err == nil && ctx.Err() == nil; tries++ {
+		// The file is busy for a moment if another demo is building it too.
+		if err := syscall.Exec(path, []string{program, string(argument)}, os.Environ()); err != syscall.ETXTBSY || tries == 100 {
+			return fmt.Errorf("starting %s: %w", path, err)
+		}
+		time.Sleep(50 * time.Millisecond)
 	}
-	return fmt.Errorf("starting %s: %w", path, syscall.Exec(path, []string{program, string(argument)}, os.Environ()))
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 // find returns the path of peerstat-demo for a peerstat in the folder dir. In a clone, Go builds it into its cache.
-func find(dir string) (string, error) {
+func find(ctx context.Context, dir string) (string, error) {
 	for _, folder := range []string{dir, filepath.Join(dir, "../libexec/peerstat")} {
 		if path, err := exec.LookPath(filepath.Join(folder, program)); err == nil {
 			return path, nil
@@ -59,7 +67,7 @@ func find(dir string) (string, error) {
 	if !isInOwnClone() {
 		return "", fmt.Errorf("the demo needs the program %s in %s: copy it from the archive, or run `go install ./cmd/%s` in a clone", program, dir, program)
 	}
-	build := exec.Command("go", "tool", "-n", program)
+	build := exec.CommandContext(ctx, "go", "tool", "-n", program)
 	build.Stderr = os.Stderr
 	path, err := build.Output()
 	if err != nil {

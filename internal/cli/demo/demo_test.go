@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,7 +31,7 @@ func TestProgramIsFoundWhereArchiveAndPackagePutIt(t *testing.T) {
 		if err := os.WriteFile(want, nil, 0o700); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := find(filepath.Join(root, "bin")); got != want {
+		if got, err := find(t.Context(), filepath.Join(root, "bin")); got != want {
 			t.Errorf("found %q, %v; want %q", got, err, want)
 		}
 	}
@@ -38,7 +39,16 @@ func TestProgramIsFoundWhereArchiveAndPackagePutIt(t *testing.T) {
 
 func TestNothingIsBuiltOutsideTheClone(t *testing.T) {
 	t.Chdir(t.TempDir())
-	if got, err := find(t.TempDir()); err == nil || !strings.Contains(err.Error(), "go install ./cmd/peerstat-demo") {
+	if got, err := find(t.Context(), t.TempDir()); err == nil || !strings.Contains(err.Error(), "go install ./cmd/peerstat-demo") {
 		t.Errorf("found %q, %v; want an error that says how to install it", got, err)
+	}
+}
+
+func TestASignalDuringTheBuildStartsNoDemo(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	// A demo of no nodes would replace the test, and fail.
+	if err := Exec(ctx, Settings{}); err != nil {
+		t.Error(err)
 	}
 }
