@@ -145,6 +145,7 @@ These decisions shape the rest.
 | [sockets-and-specifications](sockets-and-specifications.md) | What did the code wrongly assume of its formats and sockets? |
 | [fleet-wide-limits](fleet-wide-limits.md) | How is a key held to a rate or a quota with no central service? |
 | [packaging](packaging.md), [kubernetes](kubernetes.md) | How is it shipped? |
+| [what-tidying-can-shrink](what-tidying-can-shrink.md) | How much of the protocol is copied or dead, and why is the demo a program of its own? |
 
 ## Testing
 
