@@ -28,7 +28,7 @@ These decisions shape the rest.
 | [how-rolls-travel](how-rolls-travel.md) | How does a part say who is in it, in few bytes? |
 | [one-allowance](one-allowance.md) | How much may a node send when things go wrong? |
 | [constant-work](constant-work.md) | Why did a crowded fleet stay overloaded, and what bounds its work? |
-| [slow-hosts](slow-hosts.md) | Why did busy agents send their offers twice, and why does a slow host not yet stop being a parent? |
+| [slow-hosts](slow-hosts.md) | Why did busy agents send their offers twice, and how does a slow host stop being a parent? |
 | [the-busiest-node-on-rolls](the-busiest-node-on-rolls.md) | Can the busiest node be held to 100 KB, and why did latecomers take so long? |
 | [stars-and-slow-paths](stars-and-slow-paths.md) | Why did stars, gateways and slow chains lose epochs? |
 | [the-mass-stall](the-mass-stall.md) | Who needs which rolls, and why did a stall of 100,000 nodes end short? |

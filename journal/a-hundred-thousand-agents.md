@@ -40,7 +40,7 @@ Without it the fleet never had a calm epoch. That is one run each, so it suggest
 
 ## What is left
 
-- **Stepping aside** is still a patch, since it [costs an epoch](slow-hosts.md#stepping-aside) when a region's healthy hosts all fail.
+- **Stepping aside** was then a patch, since it cost an epoch when a region's healthy hosts all failed. That is [mended](slow-hosts.md#when-the-healthy-hosts-fail).
 - **A few nodes miss the last revision.** That alone spoiled eight of the 24 epochs with stepping aside. It has since been [made rarer](the-last-revision.md) in the simulator.
 - **No minute of 100,000 agents was final** two or three minutes after its end. Each said `owed: 6`. That is not traced.
 - **Totals** take 7 to 16 KB a node in a troubled epoch, in four or five versions.

@@ -46,7 +46,7 @@ These are dense fleets at 250 µs, on nine seeds of e2539a46.
 
 ## Stepping aside
 
-**This is not in the product.** It is [a patch](slow-hosts-stepping-aside.patch) against 291ed228. The figures on this page that say "after" include its first form.
+This was a patch for a time, and is in the product now that [its loss is mended](#when-the-healthy-hosts-fail). The figures on this page that say "after" include its first form.
 On real agents that form broke a region apart. Of 20 nodes, one region had 7 healthy ones and 7 that ran for 50 ms in every 500. When the healthy ones were killed, the others ended `not converged` and then `partial`, 1 of 20, in 10 kills of 13.
 That came back four epochs later with no new fault. Without the patch 7 kills of 8 were whole. With 3 of 60 killed every epoch was whole, but took up to 11.9 s against 2.2.
 By reading, `returnIfNeeded` brings a head back only before a close and once it has ruled out every dead node, and `outlier.left` then puts it aside again.
@@ -60,7 +60,7 @@ The simulator killed a region's healthy nodes at a close, while its others ran f
 | 60 and 60 | 11 of 12 | 4 of 12 | 22 of 30 |
 
 In 3 of those 30 the next epoch was short too, and in one the third. In the one that we traced, two nodes knew no living better node, and a strained node does not search.
-[On 100,000 real agents](a-hundred-thousand-agents.md#the-answers) 5 epochs of 24 held with it, and none without. It has had no fuzzing and no outside test, and the row above breaks promise 3, so it stays out.
+[On 100,000 real agents](a-hundred-thousand-agents.md#the-answers) 5 epochs of 24 held with it, and none without. The row above kept it out then.
 
 The fleet has 800 nodes at 400 µs and 100 a core, and one core in eight is three times as slow. An oracle that knows that core showed what each design could gain, on eight seeds.
 
@@ -85,6 +85,46 @@ Two bugs showed in a scripted test. A new root made bridges to the nodes that ha
 **What else a slow host is sent.** In a fleet that stayed short, rows were 20 of about 65 datagrams that a slow node got in an epoch. Settlement's round trips are not timed, so healthy peers retried after 10 ms.
 Rows now wait 400 ms, which left 11, and a message to a node that has stepped aside waits for its round trip. Of 15 fleets of 240, all were then whole and within 4.5 s by their sixth slow epoch, against 13. The two were not measured apart.
 Those runs, and the first table's, let the gap for rows grow to 1.6 s. It now ends at the usual 0.8 s, so that a keeper behind a relay still gets five tries.
+
+## When the healthy hosts fail
+
+A region has 60 healthy nodes, and 60 that run for 50 ms in every 500. Another has 150. The healthy 60 are killed within 300 ms of a close.
+
+Every node that was left out had reached the fleet, between 6 and 13 s after the close, and had then withheld itself as too late. A late node gives a parent up after ten times its lateness, or 4 s.
+It then took the next in line, which had answered earlier and was dead too, and waited as long again. Being strained, it did not search meanwhile. Without stepping aside, most slow nodes keep one living parent.
+
+| Option, each with the patch | Seeds | That epoch was whole |
+| --- | --- | --: |
+| Neither it nor the patch | 1 to 21 | 10 of 21 |
+| The patch alone | 1 to 15 | 3 of 15 |
+| A: a starved node that has lost a parent has a later last call | 1 to 15 | 5 of 15 |
+| B: a node that has had to come back may search | 1 to 15 | 11 of 15 |
+| A and B | 1 to 15 | 12 of 15 |
+| A and B, and a parent is given up after twice the lateness | 1 to 21 | 18 of 21 |
+| C: a node that has stepped aside may search once it is stranded | 1 to 20 | 12 of 20 |
+| C, and D: it is stranded too if a parent has acknowledged and then stops answering | 1 to 21 | 13 of 21 |
+| **A, C and D** | 1 to 21 | **19 of 21** |
+| Those, without asking each second who has come back | 1 to 21 | 14 of 21 |
+
+Strain keeps a node to the tree since the whole fleet may be overloaded. A node that has stepped aside has seen that its peers are not, so C is safe for it alone. A quicker verdict did nearly as well, but on a saturated host it would drop parents that work.
+
+These are on fresh seeds. Each cell has the whole epochs among those of the kill, the next and the third.
+
+| Healthy and slow nodes; killed; the other region | Fleets | Without stepping aside | As built |
+| --- | --: | --- | --- |
+| 60 and 60; 60; 150 | 28 | 17, 25, 27 | 26, 27, 26 |
+| 60 and 60; 60; 100 | 28 | 16, 24, 27 | 22, 26, 27 |
+| 12 and 108; 12; 150 | 14 | All | All |
+| 30 and 90; 13; 150 | 14 | All | All |
+| 7 and 7; 7; 6 | 14 | All | All |
+
+Only the third and fourth rows lose under 5%, and so are owed by promise 3. In the short epochs that we read, the nodes that were left out were slow ones that had not stepped aside or had come back, or their children.
+
+**The gain.** The real day had one region of 800, at 400 µs and 100 a core, with one core three times as slow. On seven fresh seeds 20 epochs of 28 were whole, against 1, and *first* was 4.8 s against 14.6. One of those fleets never recovered.
+
+Of 1,200 real agents in one region, 200 shared a core that lost three quarters of its time. With pauses and crashes, 14 epochs of 16 held against 9, in one run each.
+
+**Fuzzing.** Random schedules have no lasting slow host. So a test build made a random third of the nodes step aside for four epochs in five, in regions of any size. None of 1,000 schedules failed, in eight modes. Nor did 55 of `sites`.
 
 ## Why crowded epochs miss
 

@@ -19,14 +19,15 @@ import (
 const Default = "default"
 
 var registry = map[string]engine.Factory{
-	Default:       rollcall.New,
-	"whole-rolls": rollcall.Shape{Parents: rollcall.Default.Parents, Cell: rollcall.Default.Cell, Stride: rollcall.Default.Stride, WholeRolls: true}.New,
-	"always-sums": rollcall.Shape{Parents: rollcall.Default.Parents, Cell: rollcall.Default.Cell, Stride: rollcall.Default.Stride, AlwaysSums: true}.New,
-	"everylevel":  everylevel.New,
-	"flow":        flow.New,
-	"flow-bisect": flow.NewBisecting,
-	"flow-steady": flow.NewSteady,
-	"pushsum":     pushsum.New,
+	Default:        rollcall.New,
+	"whole-rolls":  rollcall.Shape{Parents: rollcall.Default.Parents, Cell: rollcall.Default.Cell, Stride: rollcall.Default.Stride, WholeRolls: true}.New,
+	"always-aside": rollcall.Shape{Parents: rollcall.Default.Parents, Cell: rollcall.Default.Cell, Stride: rollcall.Default.Stride, AlwaysAside: true}.New,
+	"always-sums":  rollcall.Shape{Parents: rollcall.Default.Parents, Cell: rollcall.Default.Cell, Stride: rollcall.Default.Stride, AlwaysSums: true}.New,
+	"everylevel":   everylevel.New,
+	"flow":         flow.New,
+	"flow-bisect":  flow.NewBisecting,
+	"flow-steady":  flow.NewSteady,
+	"pushsum":      pushsum.New,
 }
 
 // Names lists the engines, separated by commas.

@@ -234,6 +234,8 @@ func (e *Endpoint) ack(to Sender, kind Kind, id uint32, progress []byte) {
 	head = wire.AppendInt(head, len(progress))
 	if kind.Settles() {
 		progress = append(progress, byte(kind)) // so that it is not taken for news of the live path
+	} else {
+		progress = e.appendLoad(progress)
 	}
 	e.queue(to.Peer, Addr{}, byte(kindAck), head, progress)
 	e.retryWithAck(to.Peer)

@@ -236,3 +236,14 @@ func TestQueuesAloneEarnASecondCopyOnlyForALinkThatCarriesSeveralNodes(t *testin
 		}
 	}
 }
+
+func TestAnAcknowledgementSaysWhetherItsSenderHasSteppedAside(t *testing.T) {
+	n, c := newNetwork(t, ipv4), &Channel{}
+	for _, aside := range []bool{true, false} {
+		n.b.TellsLoad, n.b.Aside = true, aside
+		n.tell(c, nil)
+		if n.run(time.Second); c.Aside != aside {
+			t.Errorf("the peer said %t, and the channel has %t", aside, c.Aside)
+		}
+	}
+}

@@ -57,7 +57,8 @@ const (
 	KindProbe       Kind = 35
 	KindHints       Kind = 36
 	KindSearch      Kind = 37
-	LastEngineKind       = KindSearch
+	KindAside       Kind = 38
+	LastEngineKind       = KindAside
 
 	// FirstLabKind and above are free for experimental engines.
 	FirstLabKind Kind = 96
@@ -70,7 +71,7 @@ var kindNames = [128]string{
 	KindCheck: "check", KindHandOver: "handover", KindClone: "clone", KindAsk: "ask", KindReply: "reply",
 	KindRows: "rows", KindRead: "read", KindKept: "kept",
 	KindWant: "want", KindLayer: "layer", KindComing: "coming", KindLimits: "limits",
-	KindState: "state", KindOffer: "offer", KindTotal: "total", KindProbe: "probe", KindHints: "hints", KindSearch: "search",
+	KindState: "state", KindOffer: "offer", KindTotal: "total", KindProbe: "probe", KindHints: "hints", KindSearch: "search", KindAside: "aside",
 }
 
 func (k Kind) String() string {

@@ -107,6 +107,7 @@ func (m *Meter) NoteTimer(late time.Duration) {
 	d, now := &m.delay, m.now.Mono
 	d.timers = [3]time.Duration{late, d.timers[0], d.timers[1]}
 	d.lateness.note(d.timers, now)
+	m.outlier.worst[0] = max(m.outlier.worst[0], min(late, maxDelay))
 	if late > BusyAbove {
 		d.strainUntil = [2]time.Duration{now + d.lateness.lasts, d.strainUntil[0]}
 	}

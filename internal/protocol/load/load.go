@@ -10,6 +10,7 @@
 //	Starved       the node's own timers alone, late in a row     while they are
 //	Saturated     those timers, over 300 ms late                 up to two epochs
 //	KeepsPausing  two runs over 250 ms late within 10 s          10 s
+//	JudgeOutlier  timers far later than healthy peers report     six epochs after they last were later
 package load
 
 import (
@@ -20,10 +21,11 @@ import (
 
 // Meter is what one node has seen of its own timers and its peers' replies. Its times are monotonic.
 type Meter struct {
-	now    *clock.Time
-	epoch  time.Duration
-	delay  delay
-	pauses pauses
+	now     *clock.Time
+	epoch   time.Duration
+	delay   delay
+	pauses  pauses
+	outlier outlier
 }
 
 // New returns a meter that reads the time from now, for a node with that epoch length.
