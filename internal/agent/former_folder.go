@@ -17,7 +17,8 @@ import (
 // placeName is the file in which a default folder says where its agent listens.
 const placeName = "place"
 
-// place tells this agent from others that have the same home, which hosts may share. It is empty if the port is left to chance.
+// place identifies the agent among those that share a home directory, perhaps across hosts: by its network, its network card and its address.
+// It is empty if the port is left to chance.
 func (cfg Config) place() string {
 	bind, err := parseEndpoint(cfg.Bind, DefaultPort)
 	if err != nil || bind.port == 0 {

@@ -10,7 +10,7 @@ import (
 )
 
 // A note is what a feeder, or the sender of alerts, saves while it runs, for the node's next process. Unlike a bequest it outlasts a crash,
-// and it may be of any age or from a backup. So it holds only what is safe to believe wrongly.
+// and it may be of any age or from a backup. So store only what does little harm if it is stale, such as marking a figure incomplete.
 
 const withoutNote = "fail to miss a feeder that stays away, or to resolve an alert that it raised inside a cut"
 

@@ -22,7 +22,7 @@ type notedPromise struct {
 	Missing []summary.Key `json:"missing"`
 }
 
-// recall takes up those in an earlier process's note.
+// recall restores the promises in an earlier process's note.
 func (p *promises) recall(note []byte) {
 	p.byFeeder, p.notes = map[string]promise{}, local.NewNotes()
 	if json.Unmarshal(note, &p.noted) != nil {
@@ -33,7 +33,7 @@ func (p *promises) recall(note []byte) {
 	}
 }
 
-// renewNote notes the lasting promises if their feeders or metrics have changed. Their times are worth a write only if it is the last.
+// renewNote saves the lasting promises if their feeders or metrics have changed. A change of due times alone is saved only in the process's last note.
 func (p *promises) renewNote(last bool) {
 	if p.notes == nil {
 		return

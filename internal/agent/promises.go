@@ -11,12 +11,12 @@ import (
 // maxPromises is the most feeders whose promises are kept. Any more count as broken at once.
 const maxPromises = 256
 
-// promises are the feeders' latest. The agent's mutex guards them.
+// promises has each feeder's latest summary.Promise. The agent's mutex guards it.
 type promises struct {
 	byFeeder map[string]promise
 	// last is the time of the latest call on the node.
 	last clock.Time
-	// noted is what the last of notes said.
+	// noted is the content of the last note.
 	noted map[string]notedPromise
 	notes local.Notes
 }
@@ -29,7 +29,7 @@ type promise struct {
 	lasting bool
 }
 
-// keepPromises notes those of a write that was taken.
+// keepPromises records the promises in a write that was taken.
 func (a *Agent) keepPromises(now clock.Time, batches []*summary.Batch) {
 	for _, b := range batches {
 		p := b.Promise
@@ -47,8 +47,8 @@ func (a *Agent) keepPromises(now clock.Time, batches []*summary.Batch) {
 	}
 }
 
-// checkPromises runs before each call on the node. If that call is to close an epoch, it first
-// writes to the epoch what the overdue feeders left for the case.
+// checkPromises runs before each call on the node. If that call is about to close an epoch, it first
+// writes each overdue promise's Otherwise to that epoch.
 func (a *Agent) checkPromises(now clock.Time) {
 	before, epochs := a.promises.last, clock.Epochs{Length: a.cfg.Epoch}
 	a.promises.last = now
@@ -72,7 +72,7 @@ func (a *Agent) checkPromises(now clock.Time) {
 	a.promises.renewNote(false)
 }
 
-// followStep keeps a step back of the clock from putting the promises off.
+// followStep moves the due times along with a clock that has stepped back, so that no promise falls due later for that.
 func (p *promises) followStep(step time.Duration) {
 	const noise = 100 * time.Millisecond
 	if step > -noise {

@@ -28,7 +28,7 @@ type count struct {
 	admitted, denied, carried float64
 	// usual is what the nodes admitted in an epoch while the fleet was whole. Only a partial side reports it.
 	usual float64
-	// owed is use of a quota that has yet to be booked. It is in one place at a time.
+	// owed is use of a quota that no root has booked yet. It is moved and never copied, so it is booked at most once.
 	owed float64
 }
 
@@ -49,7 +49,7 @@ type entry struct {
 	demand, admitted float64
 	// usual is the whole fleet's admissions in an epoch, and unseen the part of that on the nodes that are out of reach.
 	usual, unseen float64
-	// listed is for how many more epochs the entry stays. throttled is for how many pass, or a quota's estimate, is in force.
+	// listed is for how many more epochs the entry stays. throttled is for how many more the gates apply its pass, or for a quota its estimate.
 	listed, throttled uint8
 
 	// balance is a rate's token bucket for the whole fleet. A negative one is a debt.
@@ -85,7 +85,7 @@ type round struct {
 	used func(Subject) float64
 }
 
-// heardOf returns which share of the usual reports so many are.
+// heardOf returns a number of reports as a share of those that the side usually sends, and at most 1.
 func (l *list) heardOf(reports int, side Side) float64 {
 	if usual := l.reporting * float64(side.Counted); float64(reports) < usual {
 		return float64(reports) / usual

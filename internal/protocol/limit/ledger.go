@@ -44,11 +44,11 @@ type shard struct {
 
 // standing is the part of an account that the fleet shares. Both figures only rise.
 type standing struct {
-	// booked is the sum of the use that roots have booked. least has been used for certain, whoever holds it.
+	// booked is the sum of the use that roots have booked. least is a lower bound on the key's use, booked or not.
 	booked, least float64
 }
 
-// posting is an account as it travels. It has held only on the node's own disk.
+// posting is an account as it is sent or saved. held is set only in those that a node saves on its own disk.
 type posting struct {
 	Subject
 	standing

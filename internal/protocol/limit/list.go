@@ -32,7 +32,7 @@ type list struct {
 	rank
 	// hasMajority is set if the answer was a majority's.
 	hasMajority bool
-	// partial counts the partial answers in a row, and basis is the nodes of the one from which the entries have unseen.
+	// partial counts the partial answers in a row. basis is how many nodes were counted when the entries' unseen was last worked out.
 	partial, basis int
 	// reporting is the share of an answer's nodes that usually report. The others have no limits.
 	reporting float64

@@ -47,7 +47,7 @@ type upward struct {
 	pile     map[Subject]*count
 	versions versions
 	news     []posting
-	// isDue is set if the parent is to get them, which it does at flushAt or later.
+	// isDue is set if those are to be reported to the parent, which happens no earlier than flushAt.
 	isDue   bool
 	flushAt time.Duration
 	// parent has had the node's last report of this epoch. isReleased is set once the ledger has given up what is due in it.

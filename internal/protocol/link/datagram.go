@@ -68,7 +68,7 @@ type header struct {
 	// abroad is false if the sender is in the destination's region, which is then left out.
 	abroad bool
 	to     uint16 // see Endpoint.check
-	// carried is set if a relay is the usual way to the destination. That takes the datagram as direct.
+	// carried is set if a relay is the usual way to the destination, which then takes the datagram as direct.
 	carried bool
 	// newcomer is the sender's Endpoint.Newcomer.
 	newcomer bool

@@ -180,8 +180,8 @@ func (e *Endpoint) isFromPeer(h header, m handshake) bool {
 	return e.sameEpoch(m) && h.from.Boot != e.boot && age <= maxAge && age >= -maxLead
 }
 
-// refer asks the owner for referrals, if the hello wants them and is padded for them. Others may be referred to the asker
-// in turn, unless its address is a guess that the hello has not come from. That is as a rule a private one.
+// refer asks the owner for referrals, if the hello wants them and is padded for them. The asker may in turn be named to others,
+// unless it has only guessed its address and the hello came from another. Such a guess is as a rule a private address.
 func (e *Endpoint) refer(source Addr, h header, m handshake, padding int) []byte {
 	if e.Refer == nil || m.flags&joins == 0 || padding <= ReferralRoom {
 		return nil

@@ -5,9 +5,9 @@ import (
 	"time"
 )
 
-// Rates that back off from a queue leave a narrow link half idle, since the queue is mostly others' and each cut outlasts it.
-// That is no loss to what can wait. But a link that is narrow for the First messages must be kept full for them,
-// so there fixed windows replace the rates, and acknowledgements set the pace.
+// A sender that lowers its rate when it meets a queue leaves a narrow link half idle, since the queue is mostly others' and the low rate outlasts it.
+// That does no harm to messages that can wait. But First messages need a narrow link kept full,
+// so on such a link fixed windows replace the rates, and acknowledgements set the pace.
 const (
 	// A link is narrow for restAfter once a First message has met a queue of narrowQueue.
 	narrowQueue = 2 * queueLimit

@@ -48,7 +48,8 @@ func (a *attendance) Paused(first, last int64) {
 	}
 }
 
-// missed reports whether a total of so many nodes seems to lack this one. A total that has it may have been revised since, but not doubled.
+// missed reports whether a total of so many nodes seems to lack this one: no total of over half that size is known to count it.
+// Revisions add nodes to a total, but are taken not to double it.
 func (a *attendance) missed(epoch int64, counted int) bool { return 2*a.of(epoch).among <= counted }
 
 // AmongHalf reports whether a total of at least half of so many nodes is known to count this one.

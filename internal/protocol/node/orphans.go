@@ -12,7 +12,7 @@ import (
 // Only a stripe's root makes its live rows, some seconds after its total. If it crashes in between, the total is left in the memory
 // of its holders. So the process that takes its place makes the rows of that epoch too. Rows that come twice are stored once.
 
-// orphans are the stripes of which this process has made a total, but not that of the epoch before.
+// orphans finds the stripes' totals whose root may have crashed before it made their live rows.
 type orphans struct {
 	// lastMade has the latest epoch of each stripe whose live rows it has made.
 	lastMade map[engine.Lane]int64
@@ -20,7 +20,8 @@ type orphans struct {
 	waiting []madeTotal
 }
 
-// note is told of a total whose live rows the process makes, and of that epoch's headline. The root of a whole fleet only changes by the draw.
+// note is told of each total whose live rows this process makes, and of that epoch's headline. If the process was not the stripe's root
+// in the epoch before, that epoch's total may be an orphan. It is not if the headline lacks no node, since only the draw then changes a root.
 func (o *orphans) note(m madeTotal, headline *total.Total) {
 	if m.lane == engine.Headline {
 		return

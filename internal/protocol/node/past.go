@@ -130,9 +130,9 @@ func (n *Node) readMinutes(r *read) {
 	}
 }
 
-// answerOver stands for the last answer of a window of whole minutes. It has the doubts of the node's latest,
-// and the departed nodes of the last of its own that the node holds, unless it has healed to count them all.
-// It is final only if the read began after its deadline, since the figures may be as old as that.
+// answerOver makes up the Answer that goes with a window of whole minutes. Its doubts are those of the node's latest answer.
+// Its departed nodes are those of the last answer within the window, unless the window counts them after all.
+// It is final only if the read began after the last epoch's deadline, since the figures may be as old as the read.
 func (n *Node) answerOver(f past.Figures, began time.Duration) Answer {
 	epoch, latest := f.FirstEpoch+int64(f.Epochs)-1, n.latest()
 	a := Answer{

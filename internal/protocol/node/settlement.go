@@ -23,7 +23,7 @@ type settlement struct {
 	*settle.Service
 	// made are the totals that this node has made, of the epochs in flight, and that are not yet live rows.
 	made []madeTotal
-	// lastMade is the epoch of the last. Inside a cut, the keepers may hear of that answer only from its maker.
+	// lastMade is the epoch of the last total that this node made. Inside a cut, the keepers may hear of that answer only from its maker.
 	lastMade int64
 	orphans  orphans
 	// present are the regions in presentIn, which is a recent total.

@@ -41,8 +41,8 @@ func (n *Node) HeardStranger(now clock.Time, from netip.AddrPort) {
 	n.answers.reviewed, n.next = 0, min(n.next, now.Mono)
 }
 
-// noteCaller takes each datagram. A node that takes itself for a fleet of one has just learned better, unless it is a replay.
-// Either clock may be wrong, so a caller whose time moves on counts too.
+// noteCaller is given each datagram. If the node takes itself for a fleet of one, any datagram but a replay shows that it is not.
+// A datagram counts if its time stamp is fresh or, since either clock may be wrong, later than any before.
 func (n *Node) noteCaller(d Datagram) {
 	if !n.contacts.Alone() {
 		return

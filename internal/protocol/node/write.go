@@ -107,8 +107,8 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 	return result, err
 }
 
-// statedEpoch returns the one that a write is from, or zero. A retry may name a later epoch than its first try did,
-// so only a feeder that makes promises is believed: it flags what it sends late.
+// statedEpoch returns the epoch that a write says its readings are from, or zero. A retry may name a later epoch than its first try did.
+// So a named epoch is believed only of a feeder that makes promises, which flags whatever it sends late.
 func (n *Node) statedEpoch(w *Write) int64 {
 	if w.Epoch != nil && slices.ContainsFunc(w.Batches, func(b *summary.Batch) bool { return b.Promise != nil }) {
 		return *w.Epoch

@@ -40,7 +40,7 @@ const (
 type attendance struct {
 	// accounted are the epochs whose pages cover the node's id.
 	accounted clock.EpochSet
-	// next is the epoch from which it may have been absent. sure is set once that does not rest on an unconfirmed clock.
+	// next is the epoch from which the node may have been absent. sure is set once next does not rest on an unconfirmed clock.
 	next int64
 	sure bool
 	// relives is set if the last epoch to close, at attendedAt, had closed before.
@@ -48,14 +48,16 @@ type attendance struct {
 	attendedAt time.Duration
 	// born is the first epoch of a process that found no log, until it knows whether its name is new.
 	born int64
-	// elsewhere is the epoch from which the node ran in another fleet until then, or zero.
+	// elsewhere, if not zero, is the first epoch that the node spent in a fleet with another epoch length. It stayed there until born.
 	elsewhere int64
 	// first is the earliest epoch that the node accounts for, if that falls to this process.
 	first int64
-	// vacant is the last that was covered. Nothing is from the epoch uncovered on, and from waiting on a neighbour is silent. Either may be zero.
+	// vacant is the set of vacant ids that the node covered last. uncovered is the first epoch whose vacant ids it has yet to cover.
+	// waiting is the first epoch in which a neighbour has been silent, so that more ids may prove vacant. Either epoch is zero if there is none.
 	vacant             ident.Ranges
 	uncovered, waiting int64
-	// redo has next and uncovered as they were before the rows that may not be on any disk. Unsaved are those that have been Put.
+	// redo is where the next process must begin again after a crash: next and uncovered as they were before any amendment that may not be on a disk.
+	// unsaved are the keys of such amendments, once they have been Put.
 	redo     struct{ next, uncovered int64 }
 	unsaved  []settle.Key
 	hold     hold
@@ -127,7 +129,7 @@ func (b *Book) coverOwnID(first, last int64) {
 	})
 }
 
-// makeUp says that the node sat out those of some epochs that it has not accounted for.
+// makeUp puts rows which say that the node sat out the epochs from first to last, except those that its pages already cover.
 func (b *Book) makeUp(first, last int64) {
 	a := &b.attendance
 	if first > last {

@@ -40,8 +40,8 @@ const (
 	memoMark, lastMark = "", "\xff"
 )
 
-// A gap stands for the processes from before some epoch, whose last marks are not known. One of them ran until ran at least,
-// which is zero if the roster could not tell. The zero value is no gap.
+// A gap stands for the node's processes from before epoch g.before, whose last marks have not been found.
+// One of them ran at least until epoch g.ran, which is zero if the roster could not tell. The zero value is no gap.
 type gap struct{ ran, before int64 }
 
 func (g gap) append(b []byte) []byte {
@@ -50,7 +50,7 @@ func (g gap) append(b []byte) []byte {
 
 func readGap(r *wire.Reader) gap { return gap{r.Varint(), r.Varint()} }
 
-// ending is how far a process is known to have run. If it stopped there, it has left its gap.
+// ending is the last epoch in which a process is known to have run. If it stopped cleanly then, left is the gap that it had not closed.
 type ending struct {
 	epoch   int64
 	stopped bool
@@ -126,9 +126,10 @@ func (b *Book) isOverdue() bool { return b.check.asked && b.check.askedAt-b.chec
 // That can turn true later, since seeds that restart together on empty disks at first take themselves for a new fleet.
 func (b *Book) awaitsPredecessor() bool { return b.awaited().until() > 0 }
 
-// awaited is what is known of the processes from before some epoch whose last marks are missing. With none, all is zero but sure.
+// awaited describes the earlier processes whose last marks are still missing. If there are none, sure is set and the rest is zero.
 type awaited struct {
-	// counted is the last epoch that is known to count one, and ranUntil the last that the rows show.
+	// counted is the last epoch that is known to count such a process, and ranUntil the last in which rows show one running.
+	// All such processes are from before epoch a.before.
 	counted, ranUntil, before int64
 	// sure is set if no later epoch can have counted one.
 	sure bool
@@ -211,7 +212,7 @@ func (b *Book) gap() gap {
 	return gap{}
 }
 
-// saveGap must come before the log gains an epoch, which would make it pass for whole.
+// saveGap logs the present gap. Call it before logging a further epoch, or the next process would take the log for up to date.
 func (b *Book) saveGap() {
 	t, node := &b.feeders, b.host.ID
 	if t.hasMoved(node) && !b.check.confirmed {

@@ -8,6 +8,14 @@
 // A write that no live answer will have goes into a row of its own, under a made-up boot, which counts no node.
 // If its minute has ended, the key also says when it was booked. Writes that are too old for minutes share a row by the hour.
 //
+// The package's words:
+//
+//   - A page is what one epoch adds to a row (page.go).
+//   - A row covers an id in an epoch if it accounts for that id's writes. An epoch is open, or owed, until all ids are covered (attendance.go).
+//   - A mark, in a row, lists the sequence numbers that were taken from one feeder, so that later processes know its retries (behind.go).
+//   - A tenure, in a row, says which process and disk made it. A claim says that some epochs still lack a disk's rows,
+//     and a waiver withdraws that claim (namesakes.go, hold.go).
+//
 // A Book is not safe for concurrent use. Only Open waits for the disk.
 package own
 
@@ -84,7 +92,7 @@ type Book struct {
 	// open is the epoch of the latest page. unsealed is that page, until it has its marks.
 	open     int64
 	unsealed *Page
-	// amends are its rows that have yet to be Put. They wait for those of earlier processes.
+	// amends are this process's amendment rows that have yet to be Put. They wait for the rows of earlier processes.
 	amends []settle.Row
 	// working is set while a job runs. Only it touches the rows' figures.
 	working bool
@@ -92,7 +100,7 @@ type Book struct {
 	// untaken has the weight of each row in the log that no peer has taken. taken are the others, oldest first.
 	untaken map[settle.Key]uint64
 	taken   []takenRow
-	// loose are the untaken rows that still have their entries. misses is the log's count of those at the last close.
+	// loose are the untaken rows whose entries are still in the log. misses is wal.Log.Misses as of the last close.
 	loose    map[settle.Key]settle.Row
 	misses   int
 	withheld withheld
@@ -284,8 +292,8 @@ func (b *Book) addPages() bool {
 	return true
 }
 
-// logRows logs those of a close. On a calm day a checkpoint is enough, since a peer soon has the row, and its few entries go with it.
-// Otherwise it is a snapshot too: that outlasts a file which is cut short, is tried again after a fault, and removes entries.
+// logRows logs the rows as a close has left them. On a calm day a checkpoint is enough, since a peer soon has the row.
+// Otherwise a row gets a snapshot too, which outlasts a file that is cut short, is tried again after a fault, and replaces the row's entries.
 func (b *Book) logRows(rows []settle.Row) {
 	if !b.HasDisk() {
 		return

@@ -7,9 +7,9 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// These read from the rows of one name which processes it has had, and which of them others await.
+// This file reads the rows of one node's name, to find which processes have had that name and which of them are still awaited.
 
-// tenuresOf returns those of some rows, the latest last.
+// tenuresOf returns the tenures in some rows, the latest last.
 func tenuresOf(rows []*body.Body) (tenures []body.Tenure) {
 	for _, figures := range rows {
 		if t, ok := figures.Tenure(); ok {
@@ -48,8 +48,8 @@ func isGivenUp(rows []*body.Body, t body.Tenure) bool {
 	})
 }
 
-// seeksAnother reports whether a process has claimed one whose disk it did not know, and no tenure can be that one's.
-// Its last row may be some epochs older than the claim.
+// seeksAnother reports whether some claim awaits a process with an unknown disk, and none of the tenures can be that process's.
+// A tenure may end up to lag epochs before the claim begins, since a busy node's rows are late.
 func seeksAnother(claims []claimed, tenures []body.Tenure, lag int64) bool {
 	claims = slices.DeleteFunc(slices.Clone(claims), func(c claimed) bool { return c.Disk != 0 || c.Kind == body.Held })
 	return len(claims) > 0 && !slices.ContainsFunc(tenures, func(t body.Tenure) bool {
@@ -71,7 +71,8 @@ func Unpaid(rows []*body.Body, open int64) int64 {
 	return 0
 }
 
-// Abandoned returns the last epoch of the first of a name's disks that another has followed, and that has neither stopped nor been forgotten, or zero.
+// Abandoned finds a name's disks that have been replaced by another, with no clean stop and no write-off.
+// It returns the last epoch of the earliest such disk, or zero.
 func Abandoned(rows []*body.Body) (last int64) {
 	latest, newest := map[uint32]body.Tenure{}, uint32(0)
 	for _, t := range tenuresOf(rows) {

@@ -61,7 +61,8 @@ type feeders struct {
 	// isInPlace is set if the log was written on this machine, and hasStopped if its last process, of any name, stopped cleanly.
 	isInPlace, hasStopped bool
 	byID                  map[string]*feeder
-	// retired are those that have made room, by the hashes of their ids. Any other may have had writes taken up to the epoch lostIn.
+	// retired are the feeders that were dropped from byID to make room, by the hashes of their ids.
+	// A feeder that is in neither may have had writes taken up to the epoch lostIn.
 	retired map[uint64]retiree
 	lostIn  int64
 	// parting are the marks of those that were retired before a page had their last write.
@@ -69,7 +70,7 @@ type feeders struct {
 	unsent  unsentWrites
 	// latestUnsent has the run that each feeder's next write may extend.
 	latestUnsent map[string]*unsentWrite
-	// writes counts those with a feeder, and inherited those of earlier processes. changed is set while the log lacks the table as it is.
+	// writes counts the named writes, and inherited is how many of them earlier processes took. changed is set while the table needs to be logged.
 	writes, inherited uint64
 	changed           bool
 	// name is the node's, and stopped is set once it takes no more writes.
@@ -84,13 +85,13 @@ type feeders struct {
 	seat, machine uint32
 	move          move
 	unchecked     unchecked
-	// node is whose keepers can tell whether the table is behind. After a change of region or name it stays until they have.
+	// node is the id whose keepers can tell whether the table is behind. After a change of region or name it stays the old id until they have replied.
 	node ident.ID
 	// joinedIn is the epoch in which the log's first process joined. Until its first close nothing else dates the log.
 	joinedIn int64
 	// gap is what the table may lack of earlier processes.
 	gap gap
-	// lastMemo is the last write that had one. lostWrites is set from any damage on, until a process has outlived the memos of that time.
+	// lastMemo locates the last write that had a memo. lostWrites is set from any damage on, until a process has outlived the memos of that time.
 	lastMemo   entryRef
 	lostWrites bool
 }
@@ -100,10 +101,11 @@ type feeder struct {
 	runs      []run
 	forgotten uint64
 	position  string
-	// void is the last epoch of an unknown process that may have read on from the position, or zero. Then only that one's own log has a position that holds.
+	// void, if not zero, is the last epoch of an unknown process that may have read on from the position.
+	// Only that process's own log then has a position that can be trusted.
 	void   int64
 	starts []start
-	// epoch has its last write, and at was open then.
+	// epoch is the one that the feeder's last write went into, and at the one that was open when it was taken.
 	epoch, at int64
 	ticket    wal.Ticket
 	entry     entryRef
@@ -112,7 +114,7 @@ type feeder struct {
 	// sure is set if the runs lack no number that was taken.
 	sure  bool
 	doubt doubt
-	// borrowed is its highest number at another node, until it has written to this one.
+	// borrowed is the feeder's highest number in a table that was taken over from another node. It holds until the feeder writes to this one.
 	borrowed uint64
 	// unmarked is set until a page has a mark of its last write.
 	unmarked bool
@@ -261,9 +263,9 @@ func (t *feeders) take(named Feeder, epoch, open int64, entry entryRef, ticket w
 	}
 }
 
-// marks returns, for a row, those of the feeders that have written since the last call. A process's last marks are of all, and only they have positions.
-// After any other it may have taken more, which an answer has counted or its disk may yet deliver.
-// A position from before some epoch is left out, since the next process may not look as far back for a later one.
+// marks returns a mark, for the row with the given key, of each feeder that has written since the last call. A process's last marks cover all feeders.
+// Only they have positions, since after any other mark the process may have taken more writes.
+// A position from before the epoch checkedFrom is left out, since the next process may not look as far back for a later one.
 func (t *feeders) marks(in settle.Key, last bool, checkedFrom int64) (marks []body.Mark) {
 	marks, t.parting = t.parting, nil
 	for _, id := range t.ids() {
@@ -425,7 +427,8 @@ func (t *feeders) recovered(log *wal.Log, name string) {
 	t.save(log)
 }
 
-// forgetPositions doubts the feeders that have not written to this process, whose boot is given, since another ran until some epoch.
+// forgetPositions follows the news that another process ran until some epoch. It drops the position of each feeder that has not written to this
+// process, whose boot is given, and no longer takes that feeder's numbers for complete.
 func (t *feeders) forgetPositions(ranUntil int64, boot uint32) {
 	for _, f := range t.byID {
 		f.starts = slices.DeleteFunc(f.starts, func(s start) bool { return s.at < ranUntil && s.boot != boot })

@@ -12,22 +12,22 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// Until keepers among a majority have replied, a process takes writes on its log's word. They may repeat those of a process that the
-// log knows nothing of, and are flagged if one turns up. The question is logged, so it lasts until some process of the log has the reply.
-// It is in a mark too, in case the log is lost before that.
+// Until keepers among a majority have said whether its log is behind, a process trusts the log and takes writes. Those are guesses: they may repeat
+// the writes of a process that the log knows nothing of, and are flagged if one turns up. The state of this check is logged, so later
+// processes carry it on until one has the reply. It is in a mark too, in case the log is lost before that.
 
 const (
 	// Beyond maxGuessed metrics, the node as a whole is flagged.
 	maxGuessed = 64
-	// maxUnchecked is how many of the processes that have had no reply are told from others.
+	// maxUnchecked bounds the boots that are remembered of processes which have had no reply.
 	maxUnchecked = 16
-	// uncheckedMark has the question for its state. No feeder has this name.
+	// uncheckedMark names the mark that carries an unchecked. No feeder has this name.
 	uncheckedMark = "\xfd"
 )
 
-// unchecked is that question. It is open if it has any boots.
+// unchecked is the state of a check that has had no reply yet. There is no such check if it has no boots.
 type unchecked struct {
-	// boots are those of the log's processes since it was opened.
+	// boots are those of the log's processes since the check began.
 	boots []uint32
 	// since is where the log ended then, or zero if it was new. known is the epoch of the latest mark that it has accounted for.
 	since, known int64
@@ -112,8 +112,9 @@ func (u *unchecked) isUnknown(boot uint32, epoch int64) bool {
 	return u.boots != nil && epoch > u.known && !slices.Contains(u.boots, boot)
 }
 
-// retract follows the news that a process has taken writes up to some epoch, which the log lacked. Those that were guessed may repeat them.
-// If the log is older than that process, its memos are out of date, and that process knew nothing of the writes that it has only now delivered.
+// retract follows the news that a process which the log lacked has taken writes up to some epoch. It flags the guessed writes, which may repeat those.
+// If the log is older than that process, the log's memos are out of date.
+// Its recovered writes are then flagged too, since that process may have taken them again.
 func (b *Book) retract(until int64) {
 	c, u := &b.check, &b.feeders.unchecked
 	if c.logEnd > 0 && until > max(u.since, b.feeders.joinedIn) && !c.hasStaleMemos {

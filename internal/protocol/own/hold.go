@@ -7,11 +7,12 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// Only the epochs in which a node aged out keep later windows open, and the rows that pay those may arrive before its others.
-// So the pages of a node that may have aged out hold later windows open themselves, until it says that the rest is delivered.
+// When a node ages out, only the epochs of that moment keep later windows open. After it returns, its rows for those epochs may arrive
+// before its other rows, and windows would turn final too soon. So each page of a node that may have aged out has a claim that keeps later
+// windows open. The node waives those claims once its backlog is delivered.
 
 const (
-	// backlog is the disk that such pages claim. All real ones are odd.
+	// backlog is the made-up disk number in those claims. The numbers of real disks are odd.
 	backlog = 2
 	// nobody is the disk of a claim that none of the name's own is to answer for.
 	nobody = 4
@@ -21,14 +22,14 @@ const (
 	mostAway = 15 * time.Minute
 )
 
-// hold has the epochs from first to last claimed, or none if first is zero. The claim is withdrawn at the close of the epoch ends.
-// Only first is saved, and it is kept until the waiver is on a disk.
+// hold keeps the epochs from first to last, and all later ones, from turning final until epoch h.ends has closed.
+// There is no hold if first is zero. Only first is saved, and it is kept until the waiver is on a disk.
 type hold struct {
 	first, last, ends int64
 	waived            bool
 }
 
-// holdOpen adds that claim to a page that closes, or withdraws those of earlier ones.
+// holdOpen extends the hold to a page that closes, if the node may have aged out. It waives the hold when its time is up.
 func (b *Book) holdOpen(p *Page) {
 	a, h := &b.attendance, &b.attendance.hold
 	_, ends := b.host.Epochs.OfMinutes(b.host.Epochs.MinuteOf(p.epoch), 1)
@@ -69,7 +70,7 @@ func (b *Book) waiveHold() {
 	}
 }
 
-// hasUntaken reports whether no peer has some row that ends by an epoch.
+// hasUntaken reports whether any row from before an epoch's minute has yet to reach a peer.
 func (b *Book) hasUntaken(epoch int64) bool {
 	for key := range b.untaken {
 		if key.End() <= settle.MinuteOf(b.host.Epochs, epoch).Start && !b.host.IsTooOld(key) {

@@ -9,20 +9,20 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// A log on a full disk falls behind its own processes, and so looks like an old copy, whose original may still run.
-// A note that needs no more room says how far they have run, so that the next one does not await them.
+// A log on a full disk records nothing more, so it looks like an old copy whose original may still be running.
+// A small file, which is overwritten in place and needs no more room, says how far the folder's processes have run. The next one then does not wait for them.
 
 const lifeNote = "life"
 
-// life is that note. Its length never changes.
+// life is the content of that file. Its length never changes.
 type life struct {
 	// disks are the numbers that the folder's last processes had, the latest first. Each takes a new one if the log has lost its table.
 	disks [4]uint32
-	// until is the last epoch in which one ran while it awaited no other process of the name. It is zero if the last one did await any.
+	// until is the last epoch in which one of them ran. It is zero if the last was still waiting for another process of its name.
 	until int64
 }
 
-// recallLife takes the note, unless it is another node's or a copy.
+// recallLife reads the file. It keeps only the id from another node's, and nothing from a copy.
 func (b *Book) recallLife(cfg Config) {
 	r, l := wire.NewReader(b.log.ReadNote(lifeNote)), life{}
 	id := ident.ReadID(r)
@@ -52,7 +52,7 @@ func (b *Book) beginLife() {
 	b.saveLife()
 }
 
-// keepLife renews the note while nothing else can be logged.
+// keepLife renews the file while nothing else can be logged.
 func (b *Book) keepLife() {
 	if b.log.Fault() != nil {
 		b.saveLife()

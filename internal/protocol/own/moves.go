@@ -31,7 +31,8 @@ func (b *Book) Former() (id ident.ID, ok bool) {
 	return b.namesakes.former, b.feeders.isInPlace && b.namesakes.former != ident.ID{}
 }
 
-// EndFormer reports, once, that the Former id has crashed by some epoch, and that peers have all its rows. It never does if that one awaited another process of its name.
+// EndFormer reports, once, that the process with the Former id has crashed and that peers have all its rows. It returns an epoch by which those end.
+// It never reports a process that was waiting for another of its name.
 func (b *Book) EndFormer() (until int64, ok bool) {
 	n := &b.namesakes
 	if _, ok := b.Former(); !ok || n.formerUntil == 0 || len(b.unread)+len(b.rebuilt)+len(b.gapped)+len(b.damaged) > 0 {

@@ -39,8 +39,8 @@ type namesakes struct {
 	givenUp []namesake
 	// takenOver are the disks on which it has carried on another's claims, or made up for its log's.
 	takenOver []uint32
-	// unasked is when the disk's first process started, until the roster has told one of them whether the name is older.
-	// It is kept until what isTold has shown is in others.
+	// unasked is when the disk's first process started. It is cleared once the roster has said whether the name was in use before that,
+	// and any such predecessor is in others. isTold is set once the roster has told this process.
 	unasked time.Duration
 	isTold  bool
 	// ran is the last epoch in which the roster has seen an earlier process, and ended the last in which it has seen the name end.
@@ -61,12 +61,13 @@ type namesakes struct {
 	// calledIn is the last epoch in which one was heard.
 	calledIn int64
 	saved    []byte
-	// lived is the note of the folder's earlier processes, and followsOn is set if this one began as they ended.
+	// lived is the life of the folder's earlier processes, and followsOn is set if this one began as they ended.
 	lived     life
 	followsOn bool
 	// former is the id of the folder's last process, if that was another.
 	former ident.ID
-	// wasAlone is set if that process awaited no other. If it has crashed too, formerUntil is an epoch by which, until EndFormer has told that.
+	// wasAlone is set if that process was waiting for no other of its name. If it also crashed, formerUntil is an epoch by which its rows end.
+	// EndFormer clears formerUntil when it reports it.
 	wasAlone    bool
 	formerUntil int64
 }
@@ -174,7 +175,7 @@ func (b *Book) lacksPredecessor() bool {
 	return n.hasEarlier && !n.explained && n.ran > 0 && !n.lived.covers(n.ran)
 }
 
-// consultRoster notes what the roster knows of earlier processes. This one's sightings soon hide that.
+// consultRoster copies what the roster knows of the name's earlier processes, before sightings of this process overwrite it.
 func (b *Book) consultRoster() {
 	n, logEnd := &b.namesakes, b.check.logEnd
 	var started time.Duration

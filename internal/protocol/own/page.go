@@ -24,7 +24,7 @@ type Page struct {
 	ticket          wal.Ticket
 	// entries are the writes of a late page. Those of any other are in the node's Readings.
 	entries [][]byte
-	// unawaited counts the writes that were.
+	// unawaited counts the page's undated writes that windows may not have waited for.
 	unawaited int
 	marks     []body.Mark
 	tenure    body.Tenure

@@ -12,8 +12,9 @@ import (
 // maxStarts is how many are kept of one feeder: the earliest, and the latest.
 const maxStarts = 4
 
-// A start is where a feeder would go on if it were given no position. The question may take minutes, and the process may not last.
-// It holds unless a write of that feeder was taken after it, or may have been. Several are kept, since that can show later.
+// A start is the position from which a feeder would go on if the agent gave it none.
+// It is logged, since the agent may need minutes to answer and may crash meanwhile.
+// It holds unless a write of that feeder was taken after it, or may have been. Several are kept, since such a write can come to light later.
 type start struct {
 	position string
 	// It was noted by the process boot, in the epoch at and at some wall time.

@@ -16,7 +16,7 @@ import (
 // So a mark names the rows that no peer had taken, and a later process believes their numbers only once keepers show those rows.
 // The list is logged with the table of feeders, since the process that recovers those rows makes marks of the same numbers.
 
-// maxUnsent is how many a mark names. One more stands for all the others.
+// maxUnsent is how many unsent runs a mark lists. One further run stands for all the others.
 const maxUnsent = 2048
 
 // maxUnsentUndated is how many runs of undated writes name their rows, beside those of the open minute.
@@ -32,7 +32,7 @@ type unsent struct {
 	entry uint64
 }
 
-// unsentWrites has those of the rows that no peer has taken.
+// unsentWrites has the runs of numbers in each row that no peer has taken.
 type unsentWrites map[settle.Key][]*unsentWrite
 
 type unsentWrite struct {

@@ -84,7 +84,7 @@ func readEntry(b []byte) (entry, error) {
 	return e, r.Err()
 }
 
-// replay adds up entries. It takes those that do not only settle to be of an epoch that a crash cut short.
+// replay adds up a row's entries from the log. Entries that were meant for a live answer are taken to be of an epoch that a crash cut short.
 type replay struct {
 	origin summary.Origin
 	// source is that of the row.
@@ -108,7 +108,7 @@ type replayed struct {
 	summary.Readings
 	epoch int64
 	place body.Place
-	// writes counts those that have readings, and unawaited those of them that were.
+	// writes counts the writes that have readings, and unawaited those of them that windows may not have waited for.
 	writes, unawaited int
 }
 

@@ -39,12 +39,12 @@ func (s stop) join(o stop) stop {
 
 func (e *entry) isAwaitedStop() bool { return e.hasStopped() && e.stop.released == 0 }
 
-// hasAgedOut tells a tombstone of that from an operator's.
+// hasAgedOut reports whether an entry is a tombstone because its node was silent for too long, and not because an operator forgot it.
 func (b *block) hasAgedOut(e *entry) bool {
 	return e.state == gone && b.epochOf(e.until) > b.epochOf(e.stamp)+1
 }
 
-// lapses reports whether a node has aged out, and may yet come back with writes. One that was neither named nor counted never had any that were awaited.
+// lapses reports whether a node has aged out and may yet come back with writes: its label says that its disk lasts, or it has no label and was once counted.
 func (b *block) lapses(e *entry) bool {
 	return b.hasAgedOut(e) && (e.label == nil && e.counted > 0 || e.label != nil && !e.label.Ephemeral)
 }
@@ -84,12 +84,13 @@ func (b *block) forgetStop(e *entry, epoch int64) {
 	e.stop = e.stop.join(stop{released: b.closeOf(epoch)})
 }
 
-// isPaidOff reports whether a tombstone's neighbours have had time to act on its Fate, if it has stopped.
+// isPaidOff reports whether windows no longer need a tombstone's stop:
+// it has none, or the wait for it ended long enough ago for neighbours to have recorded its Fate.
 func (b *block) isPaidOff(e *entry, epoch int64) bool {
 	return !e.hasStopped() || e.stop.released > 0 && e.stop.released < b.closeOf(epoch-keptEpochs)
 }
 
-// IsLast reports whether the fleet has had other nodes, and all have gone. The last may have left too lately for a count to have fallen.
+// IsLast reports whether the fleet has had other nodes, and all have gone. A count of two may still include one that has only just left.
 func (r *Roster) IsLast() bool {
 	if !r.Seeded() || r.Fleet() != 2 {
 		return r.Seeded() && r.Fleet() == 1 && r.HasFallen()
@@ -245,7 +246,7 @@ func (r *Roster) endedAfter() int64 {
 	return min(int64(r.silentEpochs()), int64(remembers(r.host.Epochs)/r.host.Epochs.Length/2))
 }
 
-// hasWitness reports whether any node but one has run for long enough after a fate to have recorded it.
+// hasWitness reports whether some node, other than the given one, has been counted for long enough after a fate to have recorded it.
 func (b *block) hasWitness(f Fate, but roll.Key) bool {
 	return slices.ContainsFunc(b.entries, func(e entry) bool {
 		return e.key != but && e.counted >= b.closeOf(max(f.Last, b.firstEpoch(&e))+recordedWithin)

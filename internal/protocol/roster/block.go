@@ -91,7 +91,7 @@ func (b *block) put(e entry, d detail) (held *entry, learned, outdated bool) {
 	return held, learned || held.hash(d) != before.hash(d), outdated || held.hash(0) != e.hash(0)
 }
 
-// keepMisses gives a joined entry those of one of its sources, if they all came after its stamp.
+// keepMisses carries the count of misses from one of two joined entries into the result, unless the result has a sighting later than the first miss.
 func (e *entry) keepMisses(source *entry) {
 	if e.state == up && source.isSilent() && source.missed >= e.missed && e.stamp <= max(source.stamp, source.missedFrom) {
 		e.missed, e.missedFrom = source.missed, source.missedFrom
@@ -210,7 +210,7 @@ func (b *block) forget(epoch int64, keep int, isAbsent bool, news func(e *entry)
 	b.changes++
 }
 
-// forgotten is an operator's word that a node has not been seen since an epoch opened, and will not be.
+// forgotten returns the tombstone of a node that an operator has forgotten, because an epoch's total lacks it.
 func (b *block) forgotten(key roll.Key, epoch int64) entry {
 	return entry{key: key, state: gone, stamp: b.closeOf(epoch - 1), until: b.closeOf(epoch), since: b.closeOf(epoch - 1)}
 }

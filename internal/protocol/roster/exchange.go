@@ -315,8 +315,8 @@ func (r *Roster) takePart(h *held, p part, flags int, epoch int64) (answer part,
 	return answer, true
 }
 
-// catchUp takes what is true of a peer's copy, once this one has all its entries. The peer has those on which they agree,
-// so its horizon has not passed them, however old their stamps are here.
+// catchUp adopts a peer's horizon, known and version, once this copy has all the peer's entries. The running nodes on which the two agree
+// are kept, however old their stamps are here, since the peer's horizon has not passed them.
 func (r *Roster) catchUp(h *held, p part, agrees func(*entry) bool) {
 	if p.horizon > h.horizon && p.horizon < r.host.Now.Wall {
 		for i := range h.entries {

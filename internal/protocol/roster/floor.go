@@ -39,13 +39,13 @@ type floor struct {
 	// stopping and leaving are how many nodes were counted for the last time in that epoch. They are not shared.
 	stopping, leaving int
 	order             order
-	// raised is how many of the nodes only totals of no majority have shown.
+	// raised is how many of the expected nodes have been seen only in totals that were no majority's.
 	raised int
 	// isAhead is set until a wide fleet's census has had the floor. It is not shared.
 	isAhead bool
 }
 
-// order is an operator's word that a region's nodes which an epoch lacks are gone, as far as that leaves it keep nodes.
+// order is an operator's command to forget the nodes of a region that one epoch's total lacks, until only keep nodes are left.
 type order struct {
 	// closed is that epoch's close, or zero if there has been no order.
 	closed time.Duration

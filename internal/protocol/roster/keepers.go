@@ -228,8 +228,8 @@ func (r *Roster) stepKeeping() time.Duration {
 	return clock.Never
 }
 
-// isLeftOver reports, every few epochs, that a copy was kept while its region was away and has had no push from the steward since.
-// The steward does not know of it. Yet it still reports, and may have the only word of some node.
+// isLeftOver reports, every few epochs, that this node kept a copy while the block's region was absent, and that the steward has not pushed to it since.
+// The steward does not know of that copy, which still sends reports and may have the only entry of some node.
 func (r *Roster) isLeftOver(h *held) bool {
 	return h != r.home && h.pushed.epoch > 0 && h.kept <= h.pushed.epoch+1 && !r.pushes(h) && (r.closed-h.pushed.epoch)%stopMisses == 0
 }
@@ -274,7 +274,8 @@ func (r *Roster) isSteward() bool {
 	return !isElsewhere
 }
 
-// push has a block's keepers compare their copies with this one. A copy that is only a few entries is no better than those.
+// push has a block's keepers compare their copies with this one. It sends the entries at once if this is a remote copy that lacks names,
+// or if the copy is small and the process is ending.
 func (r *Roster) push(h *held) {
 	p := r.partOf(h, checking, isLabelled, r.closed, 0)
 	if h != r.home && !r.hasAllNames(h) || r.own.hasEnded && len(h.entries) <= 2*bucketSize {

@@ -46,8 +46,8 @@ func (r *Roster) hasEarlierNames() bool {
 	return r.own.hadEarlierNames && r.hasAllNames(r.home) || !r.home.behind && !r.lacksOlderNames(r.home)
 }
 
-// keepEarlierNames makes that last, once a majority's total is settled. What a copy misses afterwards is about later times,
-// unless its region turns out to have more nodes than it knows.
+// keepEarlierNames remembers hasEarlierNames once a majority's total is settled, since whatever the copy misses afterwards is about later times.
+// That holds unless the region turns out to have more nodes than the copy knows.
 func (r *Roster) keepEarlierNames() {
 	r.own.hadEarlierNames = r.hasEarlierNames() && r.now() >= r.own.born+foundWithin
 }

@@ -75,7 +75,8 @@ func (r *Roster) newAccounts(epoch int64, fleet floor, earlier revised) accounts
 	return a
 }
 
-// had returns the places that the fleet's floor surely has for a region, and those that it may have besides. Any more would hide an absent region's.
+// had returns how many of a region's nodes the fleet's floor surely includes, and how many more it may.
+// To overstate them would hide the nodes of an absent region.
 func (a *accounts) had(f floor, c total.Count, row total.Region) (sure, unsure int) {
 	sure = f.Expected - f.raised
 	switch {

@@ -15,10 +15,10 @@ const (
 	// An outsider joined later, or has aged out or been forgotten.
 	outsider standing = iota
 	hasDeparted
-	// A newcomer has taken the place of one that stopped. That looks the same if it has started again out of reach, so it is still named.
+	// A replaced node has stopped, and a newcomer has taken its place. It is still named, since it may have started again out of reach.
 	isReplaced
 	hasLeft
-	// From here on the node is expected.
+	// A node with this standing or any later one is expected.
 	isMember
 	// A majority need not outnumber one that has stopped, or one that is silent and that a newcomer has taken over from.
 	hasStopped
@@ -27,7 +27,7 @@ const (
 
 func (s standing) isExpected() bool { return s >= isMember }
 
-// standings returns those of the entries in an epoch. Expected, departed and missing are all read from them.
+// standings returns the standing of each entry in an epoch. Expected, departed and missing are all read from them.
 func (b *block) standings(epoch int64) []standing {
 	all, _ := b.standingsAndSpares(epoch, clock.Never)
 	return all
@@ -107,15 +107,15 @@ func (b *block) replace(all []standing, stops, silent []int, from, closed time.D
 	return spares
 }
 
-// tally is some nodes in one epoch, by standing. Those that are stopped or relieved are among the expected.
-// So are the added, which is how many more there are than when the floor last had names, and the newest, who were added in this epoch.
+// tally counts some nodes in one epoch, by standing. Expected includes the stopped, the relieved and the added.
+// Added is the nodes gained since the region's count last came from a full list of names, and newest is those gained in this epoch.
 type tally struct {
 	expected, stopped, relieved, departed, replaced, added, newest, fingerprint int
 	// turnover is only for the blocks of a large region that has lately had stops.
 	turnover turnover
 }
 
-// fingerprints is how many there are. Each takes four bytes.
+// fingerprints is the modulus of a tally's fingerprint, which keeps that within four bytes on the wire.
 const fingerprints = 1 << 28
 
 func (t *tally) numbers() [8]*int {
@@ -160,8 +160,8 @@ func (b *block) tally(epoch int64, sparesFrom time.Duration) tally {
 	return t
 }
 
-// against compares some expected nodes with those of an earlier close. It returns how many there surely were then, and how many
-// more may be newcomers. The rest were running when the copy first saw them, and may be either.
+// against splits a number of expected nodes into those that surely were there at an earlier close, and those added since.
+// Nodes that were already running when the copy first saw them may be either, and are in neither count.
 func (b *block) against(expected int, closed time.Duration) (before, added int) {
 	var started, ran, unsure int
 	for i := range b.entries {

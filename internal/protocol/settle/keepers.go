@@ -48,8 +48,8 @@ func (name Shelf) point() ident.ID {
 // candidates has room for the lists that choose sorts, which would otherwise be an eighth of all that a node allocates.
 var candidates = sync.Pool{New: func() any { return new([]link.Peer) }}
 
-// choose returns a shelf's n keepers, first first, as far as this node's contacts and some known peers show.
-// It also returns when it last passed over a nearer peer. skip, if not nil, leaves out more.
+// choose returns a shelf's n keepers, beginning with the first keeper, as far as this node's contacts and some known peers show.
+// It also returns when it last passed over a nearer peer. skip, if not nil, names further peers to leave out.
 //
 // A site's machines fail together, and its sums are kept elsewhere. A sum can grow only while its parts exist, so those leave the site too.
 func (s *Service) choose(name Shelf, n int, known []link.Peer, skip func(link.Peer) bool) (keepers []link.Peer, passedAt time.Duration) {

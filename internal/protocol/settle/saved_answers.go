@@ -15,9 +15,9 @@ const (
 	weightsOnly = -2
 )
 
-// saved is the question whether the keepers have the answers that the process found on its disk.
+// saved is the state of the check that the keepers have the answers which the process found on its disk.
 type saved struct {
-	// Those end at to, and have no gap before unbrokenTo.
+	// Those answers end at the time to, and have no gap before unbrokenTo.
 	unbrokenTo, to int64
 	// kept is what the keepers' copies weighed at the last comparison.
 	kept       uint64

@@ -6,19 +6,19 @@ import (
 	"unsafe"
 )
 
-// The sides of a cut add their own dated writes to the same minutes. Until their rows have met at the foot of the tree, a sum of the
-// smaller side's may be served or spread in place of one that the majority has called final. It covers every node, so it looks whole.
-// So such a node says that its sums are one-sided, and those who take them say so of these and of what they make from them.
+// The sides of a cut add their own dated writes to the same minutes. Until their rows have met at the foot of the tree, a sum from the
+// smaller side may be served or spread in place of one that the majority has called final. That sum covers every node, so it looks whole.
+// So a node that has been apart marks its sums as one-sided. A peer that takes them keeps the mark, and passes it on to the sums that it makes of them.
 // A node that has been down or paused was a side by itself.
 //
-// A mark travels with the time that it has left. If each taker began that anew, steady dated writes would keep marks going round for ever.
+// A mark travels with the time that it has left. If each receiver restarted that time, steady dated writes would keep marks going round for ever.
 
 const (
 	// A node's sums are one-sided until followsIn after it was last apart, and those that have changed meanwhile until mergesIn.
 	followsIn, mergesIn = 4 * beat, 8 * beat
 )
 
-// sides has until when all the node's sums are one-sided, and until when single ones are.
+// sides records which of the node's sums are one-sided: all of them until allUntil, and each marked one until its mark ends.
 type sides struct {
 	allUntil time.Duration
 	// marks has each shelf's in the order of their keys. A shelf that changes hands may have one for each of its rows.

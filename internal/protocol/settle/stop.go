@@ -153,7 +153,7 @@ func (s *Service) progressOf(sh *shelf) Progress {
 	return SpareCopies
 }
 
-// keepersStay reports whether a shelf seems to outlast the node. That may spare it sending rows, but to exit it must know.
+// keepersStay reports whether a shelf's rows seem to be on keepers that outlast this node. That may spare it sending them, but to exit it needs proof.
 func (s *Service) keepersStay(sh *shelf) bool {
 	return sh.handed || len(sh.holders) > 0 && !s.company.stalled && sh.refusals < 2 && len(s.company.stayers) > len(s.company.goers)
 }
@@ -212,7 +212,8 @@ func (s *Service) isOnlyCopy(e *entry) bool {
 // isOrphan reports whether a process's row has lost a holder to a stop. It is due at all its keepers now, whatever its age and however busy the host.
 func (e *entry) isOrphan() bool { return e.Level == Process && e.entrusted }
 
-// adopt is told that a holder of a shelf has stopped. That may have been the maker of any new row, or the only other node to have it.
+// adopt makes the new rows of other processes due at all of a shelf's keepers, because a node that held the shelf has stopped.
+// That node may have made any of those rows, or have had the only other copy.
 func (s *Service) adopt(sh *shelf) {
 	cutoff := s.cutoff(sh.name)
 	for i := range sh.rows {

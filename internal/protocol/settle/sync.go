@@ -48,7 +48,7 @@ type tie struct {
 	sentAt  time.Duration
 }
 
-// reset forgets what a keeper has. Its next check will show that for the rows up to a cutoff.
+// reset forgets which rows a keeper has. The rows after the cutoff are due to it again, and the next check compares the rest.
 func (sh *shelf) reset(t *tie, cutoff int64) {
 	t.checked, t.covered = false, nil
 	for i := range sh.rows {

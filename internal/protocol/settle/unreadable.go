@@ -101,7 +101,8 @@ func (s *Service) listAgain() {
 	}
 }
 
-// isAiling reports whether the node's disk is why it leaves the keeping to others. Those may lack rows that it has.
+// isAiling reports whether the node's store is behind, stuck or unreadable, so that it declines to be a keeper.
+// Those that take its place may lack rows that it has.
 func (s *Service) isAiling() bool {
 	isLong := func(since time.Duration) bool { return s.Now.Mono > since+stuckAfter }
 	return s.isBehind() || s.summing && isLong(s.summingSince) || s.sender.loading && isLong(s.sender.loadingSince) ||

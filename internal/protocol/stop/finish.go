@@ -51,8 +51,8 @@ func (m *Machine) stepFinishing(placed bool) time.Duration {
 	return until
 }
 
-// keepsPlaceUntil returns that time, unless anything changes, and whether the stop has shown itself to be part of
-// a scale-in on busy hosts. Placed says that the hand-over awaits no peer. If no peer stays, a quick restart is the better hope.
+// keepsPlaceUntil returns until when the node keeps its place in the tree, unless anything changes, and whether the stop has shown itself to be part of
+// a scale-in on busy hosts. placed says that the hand-over awaits no peer. It is no scale-in if no peer stays, since a quick restart is then the better hope.
 func (m *Machine) keepsPlaceUntil(placed bool) (until time.Duration, sure bool) {
 	x := &m.exit
 	stayers, stopping, _ := m.handOver.sortHeirs()

@@ -53,7 +53,7 @@ type handOver struct {
 // heir is a peer that a stopping node may give summaries to.
 type heir struct {
 	link.Peer
-	// company is set if it was lately running, and missed if it may still be: should it say nothing, it may be out of reach.
+	// company is set if the peer was running lately. missed is set if it is also not known to have stopped, so that its silence may mean that it is out of reach.
 	company, missed bool
 	// closed is set once its process, boot, has said that it takes nothing.
 	closed bool

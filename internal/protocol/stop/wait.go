@@ -113,7 +113,8 @@ func (m *Machine) lastReturnAt(epoch int64) time.Duration {
 // unseen returns how many nodes may be running beside the company: those that had fallen silent earlier, and those behind NAT.
 func (m *Machine) unseen() int { return m.host.Fleet.Absent() + m.hidden() }
 
-// hidden returns how many other nodes are behind NAT, and so no heirs. Only in a small fleet are all the rest.
+// hidden estimates how many other nodes are behind NAT. In a small fleet those are all the running nodes that are not heirs.
+// In a large one it cannot tell, and returns zero.
 func (m *Machine) hidden() int {
 	expected := m.host.Fleet.Expected()
 	if fleet, _ := m.host.Fleet.LastMajority(); fleet > 0 && expected <= member.SmallFleet {
@@ -122,8 +123,8 @@ func (m *Machine) hidden() int {
 	return 0
 }
 
-// seesFleetStop reports whether the heirs that are missed have more likely crashed: either most
-// of the fleet is stopping with this node, or they are few. A restart is then to be expected, unless this node leaves.
+// seesFleetStop reports whether the silent heirs have more likely crashed than been cut off: most of the fleet is stopping with this node,
+// or the silent are few beside those that have stopped. A restart is then to be expected. It is false for a node that leaves for good.
 func (m *Machine) seesFleetStop() bool {
 	others := max(m.host.Fleet.Expected()-1, 1) // The absent count in proportion to the share of the fleet that this node knows.
 	stopping, stopped, missed := 1, 0, (m.unseen()*min(len(m.handOver.heirs), others)+others-1)/others
