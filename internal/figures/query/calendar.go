@@ -71,7 +71,7 @@ func (q Query) Bounds(now time.Duration) (from, to time.Duration, err error) {
 	case q.Start == nil:
 		to = end.at(at)
 		from = q.moved(to, -q.Window)
-		if from < now-minutesFor && (end.isFloating() || from%quarter != 0) {
+		if from < now-minutesFor && end.isFloating() {
 			from = from.Truncate(time.Hour)
 		}
 	case q.Window > 0:

@@ -73,6 +73,7 @@ func TestBadCalendarWindowsNameTheirCause(t *testing.T) {
 		"month=last":                                      "over 35 days ago",
 		"start=2027-03-14T10:20:00Z":                      "on a quarter-hour",
 		"start=2027-03-14T10:15:00Z&window=20m":           "on a quarter-hour",
+		"window=1d&end=2027-03-15T11:52:00Z&tz=UTC":       "on a quarter-hour",
 		"start=day&step=1h&tz=Asia/Kolkata":               "2027-03-14T18:30:00Z is none",
 		"step=1h&tz=Asia/Kolkata":                         "leave out tz",
 		"start=2027-03-13&step=1m&end=2027-03-14&limit=1": "minutes are kept",
