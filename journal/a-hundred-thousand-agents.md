@@ -42,6 +42,6 @@ Without it the fleet never had a calm epoch. That is one run each, so it suggest
 
 - **Stepping aside** was then a patch, since it cost an epoch when a region's healthy hosts all failed. That is [mended](slow-hosts.md#when-the-healthy-hosts-fail).
 - **A few nodes miss the last revision.** That alone spoiled eight of the 24 epochs with stepping aside. It has since been [made rarer](the-last-revision.md) in the simulator.
-- **No minute of 100,000 agents was final** two or three minutes after its end. Each said `owed: 6`. That is not traced.
+- **No minute of 100,000 agents was final** two or three minutes after its end. Each said `owed: 6`. [One block of the roster was small by chance](bugs/final-in-a-large-fleet.md), which is mended.
 - **Totals** take 7 to 16 KB a node in a troubled epoch, in four or five versions.
 - No run had a cut site or a machine's power cut.

@@ -36,6 +36,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-backfilled-windows-rate](a-backfilled-windows-rate.md) | A backfilled day's rate was 198 a second for 0.58. |
 | [minutes-that-were-lived-again](minutes-that-were-lived-again.md) | Final minutes grew with no sign when all clocks went back. |
 | [final-on-both-sides-of-a-cut](final-on-both-sides-of-a-cut.md) | The sides of a cut gave different final figures. |
+| [final-in-a-large-fleet](final-in-a-large-fleet.md) | No minute of 100,000 agents turned final, and under steady crashes they were late. |
 | [a-label-that-lost-to-a-live-answer](a-label-that-lost-to-a-live-answer.md) | After a lost disk, a label lacked writes that had survived. It is open in part. |
 | [four-leads-on-windows](four-leads-on-windows.md) | A minute was final while a stopped node delivered, and others were late or stayed owed. |
 | [a-stop-that-a-blackout-erased](a-stop-that-a-blackout-erased.md) | After a crash of all, minutes were owed for a node that had just stopped. It is open. |
