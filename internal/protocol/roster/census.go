@@ -190,6 +190,7 @@ func (a report) or(b report, isOwn bool) report {
 		a, b = b, a
 	}
 	if a.known == b.known {
+		a.isInferred = (a.isInferred || a.added == 0) && (b.isInferred || b.added == 0) && a.added+b.added > 0
 		a.added, a.newest = max(a.added, b.added), max(a.newest, b.newest)
 	}
 	if a.expected >= b.expected {
@@ -296,6 +297,9 @@ type reported struct {
 }
 
 func (o reported) with(more report, places int) reported {
+	if more.isInferred && more.expected < places {
+		more.added, more.newest = 0, 0 // Its floor was lower than the maker's, which may have that node.
+	}
 	o.tally, o.known, o.falls = o.plus(more.tally), o.known+more.known, max(o.falls, more.falls)
 	if more.known >= places {
 		o.blocks = maxBlocks // It speaks for the names that have aged out.

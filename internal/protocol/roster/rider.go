@@ -85,15 +85,8 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 	b = wire.AppendInt(binary.BigEndian.AppendUint32(b, r.digest), len(reports))
 	var item []byte
 	for _, o := range reports {
-		item = o.block.Append(item[:0])
-		for _, n := range []int{int(min(epoch-o.version, math.MaxInt16))<<1 | oneIf(o.isHome), o.known, o.expected, o.falls} {
-			item = wire.AppendInt(item, n)
-		}
-		numbers := o.numbers()
-		for _, n := range numbers[1:] {
-			item = wire.AppendInt(item, *n)
-		}
-		b = wire.AppendBytes(b, bytes.TrimRight(wire.AppendBytes(item, string(o.turnover)), "\x00"))
+		item = o.append(item[:0], epoch)
+		b = wire.AppendBytes(b, item)
 	}
 	if b = append(b, entries...); isWide {
 		b = r.appendReported(b, r.round(epoch), reports, rolls)
@@ -262,13 +255,27 @@ func readBlockPrefix(in *wire.Reader) ident.Prefix {
 	return p
 }
 
+func (o report) append(b []byte, epoch int64) []byte {
+	b = o.block.Append(b)
+	for _, n := range []int{int(min(epoch-o.version, math.MaxInt16))<<1 | oneIf(o.isHome), o.known, o.expected, o.falls} {
+		b = wire.AppendInt(b, n)
+	}
+	o.added = o.added<<1 | oneIf(o.isInferred)
+	numbers := o.numbers()
+	for _, n := range numbers[1:] {
+		b = wire.AppendInt(b, *n)
+	}
+	return bytes.TrimRight(wire.AppendBytes(b, string(o.turnover)), "\x00")
+}
+
 func readReport(in *wire.Reader, epoch int64) (o report, ok bool) {
 	o.block = readBlockPrefix(in)
 	age := in.Int(math.MaxUint16)
 	next := func(limit int) int { return orZero(in, limit) }
 	o.version, o.isHome, o.known = epoch-int64(max(age>>1, 1)), age&1 != 0, next(summary.MaxNodes)
 	o.expected, o.falls, o.fingerprint = next(maxEntries), next(total.MaxFalls), next(fingerprints-1)
-	o.stopped, o.relieved, o.departed, o.added = next(maxEntries), next(maxEntries), next(maxEntries), next(maxEntries)
+	o.stopped, o.relieved, o.departed, o.added = next(maxEntries), next(maxEntries), next(maxEntries), next(2*maxEntries+1)
+	o.added, o.isInferred = o.added>>1, o.added&1 != 0
 	o.newest, o.replaced = next(maxEntries), next(maxEntries)
 	if in.Len() > 0 {
 		o.turnover = turnoverOf(turnover(in.Bytes(link.MaxBody)).changes())

@@ -259,7 +259,7 @@ func (r *Roster) tallyOf(h *held, epoch int64) tally {
 			_, c.tally.newest = h.against(c.tally.expected, r.closeOf(epoch-1))
 		}
 		if h.isWhole() && c.before == places(f.Count) && c.before == c.tally.expected && f.raised == 0 && f.Fingerprint != 0 && c.tally.fingerprint != f.Fingerprint {
-			c.before, c.tally.added = max(c.before-1, 0), 1 // They are as many, but at least one is another.
+			c.before, c.tally.added, c.tally.isInferred = max(c.before-1, 0), 1, true // They are as many, but at least one is another.
 			c.tally.newest = max(c.tally.newest, oneIf(f.Added == 0 || f.named == r.closeOf(epoch-1)))
 		}
 	}

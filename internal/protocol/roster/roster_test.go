@@ -335,6 +335,23 @@ func TestARevisionAddsNoNewcomerTwice(t *testing.T) {
 	}
 }
 
+// Two versions of one total have left floors of 500 and 501. A copy under the lower has 500 names, of which one is the higher's further node.
+func TestANodeThatTheMakersFloorHasIsNotAddedAgain(t *testing.T) {
+	for floor, want := range map[int]int{500: 501, 501: 501} {
+		reporter, maker := newPair()
+		reporter.see(rigEpoch-1, keysOf(501)[1:])
+		for _, g := range []*rig{reporter, maker} {
+			g.list[0].Fingerprint, g.list[0].named, g.list[0].dated = 1, g.closeOf(rigEpoch-1), g.closeOf(rigEpoch-1)
+		}
+		maker.list[0].Expected = floor
+		sent, _ := readReport(wire.NewReader(reporter.reportOf(reporter.home, rigEpoch).append(nil, rigEpoch)), rigEpoch)
+		maker.round(rigEpoch).reports = []report{sent}
+		if census := maker.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 2}}, nil); census[0].Expected != want {
+			t.Errorf("with a floor of %d, the census is %+v", floor, census)
+		}
+	}
+}
+
 func TestASmallFleetsMakerKeepsANodeThatABetterRankedReportLacks(t *testing.T) {
 	for _, isNews := range []bool{true, false} {
 		g, _ := newPair()

@@ -111,6 +111,8 @@ func (b *block) replace(all []standing, stops, silent []int, from, closed time.D
 // Added is the nodes gained since the region's count last came from a full list of names, and newest is those gained in this epoch.
 type tally struct {
 	expected, stopped, relieved, departed, replaced, added, newest, fingerprint int
+	// isInferred is set if all that shows an added node is that the copy has as many names as its floor, and another fingerprint.
+	isInferred bool
 	// turnover is only for the blocks of a large region that has lately had stops.
 	turnover turnover
 }
