@@ -50,6 +50,11 @@ func (e *export) setGauge(r *reading) {
 	if s != nil && p.At < s.at || hasLater(r) {
 		return // It has been overtaken.
 	}
+	// A retry does not show that its process still runs, nor that it is another than the one beside it.
+	isRetry := how == continues && p.At == s.at && p.Value == s.value
+	if isRetry && s.confirmed && s.heard < e.open.opens {
+		return
+	}
 	if s == nil {
 		s = e.newSeries(r)
 	}
@@ -77,7 +82,7 @@ func (e *export) setGauge(r *reading) {
 	if anchor := sender.anchors[s.key]; anchor == nil || s.at > anchor.at {
 		sender.anchors[s.key] = s
 	}
-	s.value, s.contested = p.Value, how < follows && len(sender.series[r.id]) > 1
+	s.value, s.contested = p.Value, how < follows && len(sender.series[r.id]) > 1 || isRetry && s.contested
 	e.set(r.id, s)
 	if e.holdsLater(s) {
 		e.noteAtOnce(s)

@@ -115,7 +115,9 @@ func (e *export) withoutExcess(s *series, r *reading, p piece, isMisdated bool) 
 	excess := piece{Total: p.Total, from: e.now, to: e.now}
 	if p.Total, p.doubted = (growth.Total{}), true; room > 0 {
 		p.Total, excess.Total = e.splitterOf(s.key).Split(excess.Total, float64(room)/float64(span))
-		p.from = p.to - room
+		if p.from = p.to - room; l.isLedBy(p.to) {
+			l.squeezed = span - room // The report's new series have no past to show that, and take the span that is left.
+		}
 	}
 	e.owe(r.ref, excess)
 	return p

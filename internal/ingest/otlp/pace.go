@@ -17,7 +17,7 @@ type lane struct {
 	// from and at are the span of the latest report, unless it has had none.
 	from, at time.Duration
 	isEmpty  bool
-	// began is the start of its first report.
+	// began is the start of its first report, or of the first after its latest gap.
 	began time.Duration
 	// message is the one that began it.
 	message uint64

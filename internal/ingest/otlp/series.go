@@ -225,7 +225,8 @@ func (s *series) isOver(now, epoch time.Duration) bool {
 	if s.longest() == 0 && !s.isReplaced() { // It may be on a timer of its own, or be another process's.
 		period = max(period, s.sender.longestInterval(), defaultInterval)
 	}
-	leftOut := !s.sender.isShared(now) && s.sender.heard > max(s.heard, s.rejected)+period/2
+	// A retry of its own last report is no later one.
+	leftOut := !s.sender.isShared(now) && s.sender.until > s.at && s.sender.heard > max(s.heard, s.rejected)+period/2
 	switch {
 	case len(s.waiting) > 0:
 		return false
