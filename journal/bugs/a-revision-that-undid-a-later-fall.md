@@ -14,4 +14,7 @@ A wide fleet's own floor had this rule already.
 
 To let the later of two floors win a tie would also have hidden it. But then a side that came back on empty disks could lower a floor.
 
+**A second mix of two floors.** At a start, two versions of one total left floors of 38 and 39. A copy under the first had 38 names with another fingerprint, and reported one node as added. A maker under the second added it again, and expected 201 of 200.
+A report now says when only the fingerprint shows an addition, and a maker with a higher floor leaves that out. `TestANodeThatTheMakersFloorHasIsNotAddedAgain` has it.
+
 **Tests.** `TestALateRevisionDoesNotUndoALaterFall` has both makers. `TestNodesThatEndOnOneTotalExpectTheSameCount` plays ten draws of the schedule, of which four had failed.

@@ -98,6 +98,19 @@ Both came from a base that was kept only for the log's own series, and only unti
 
 Of 3,000 fresh schedules, 102378 has a flagged epoch of 11,812 for 10,000, with or without these mends. Its traffic moves to a new series during a clean restart, after a step of the clock. Not traced.
 
+### The last four
+
+Both untraced seeds were traced piece by piece. With those mended, 28,000 fresh schedules had no epoch that was flagged and too high, and showed two older faults of other kinds. The test always runs all four.
+
+| Seed | Read | Cause | Fix |
+| --- | --- | --- | --- |
+| 83810 | 5,276 for 5,000 | After a step back, a report was cut down to the time that had not had its growth. A new series took that shorter span, with its whole value. | The lane keeps what was cut, so every series of the report is cut alike. |
+| 102378 | 11,812 for 10,000 | A lane moved over a gap at a restart. The gap's reports then came, passed for another process's, and were paid on top. | A lane begins anew after a gap, so growth that was held up until then comes late. |
+| 221786 | A gauge of 225 for 150, with no flag | A step back began a second series. Retries then set the old one in the next epoch, and ended the doubt about the new one. | A retry does neither. |
+| 227639 | Two metrics absent, with no flag | After a restart that kept more metrics, a retry of a silent sender's last report passed for a later one that left the others out. | Only a report with a later date leaves a series out. |
+
+These are again mends of single causes. A pool of processes and one process with a stepping clock can send the same points, so we found no one rule, and rarer schedules may still fail.
+
 ## A total that goes back and forth
 
 A total came as `route=a` and `route=b` in turn, and a window had 1,800 for 1,200. We took that for flagged, but only its first epochs were. All later ones read 400 for 200 with no flag.
