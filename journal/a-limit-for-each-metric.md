@@ -97,6 +97,8 @@ These are of the real day with `--billed`, `--cost 100us --batch` and two epochs
 
 10,000 nodes had simulated 30 s when their five minutes ran out. At 2,000 the root's link overflowed, and delayed the headline. So a region now sends at most its share of eight full metrics, and never less than the old limit. That bounds larger fleets, but gains nothing at 2,000. Wide metrics can delay the headline more than they did.
 
+**Closing the stripes later does not give the headline its time back.** On four seeds of 400 nodes with 20,000 routes, the mean epoch's p99 was 1.46 s, against 0.53 with no routes. It was 1.50 s if four or more stripes closed 300 ms after the headline, and 1.59 with 700 ms. The cause is not traced.
+
 I worked out two ways to shard, and neither reaches the aim.
 
 - **Lanes by the hash of the labels.** That divides what a root takes in. But a region's head carries every lane, and each lane costs every node 5 to 7 KB. A node that dies between two lanes parts them, which at 10,000 nodes would be most epochs, and a customer's statuses would then count different nodes.

@@ -122,7 +122,15 @@ Only the third and fourth rows lose under 5%, and so are owed by promise 3. In t
 
 **The gain.** The real day had one region of 800, at 400 µs and 100 a core, with one core three times as slow. On seven fresh seeds 20 epochs of 28 were whole, against 1, and *first* was 4.8 s against 14.6. One of those fleets never recovered.
 
-Of 1,200 real agents in one region, 200 shared a core that lost three quarters of its time. With pauses and crashes, 14 epochs of 16 held against 9, in one run each.
+Of 1,200 real agents in one region, 200 shared a core with a process of real-time priority. These are all the runs, with pauses and crashes. They suggest a gain, and do not prove one.
+
+| Share taken | Epochs that hold: without | With stepping aside |
+| --- | --- | --- |
+| 75% | 9 of 16 | 14 of 16, and 12 of 16 |
+| 75%, while tests of low priority filled every core | Not run | **3 of 16** |
+| 70%, likewise | 12 of 12 | 12 of 12 |
+
+In the run of 3, about 180 agents stayed out and 2,476 writes failed. It was not traced. Stepping aside cannot help a host that lacks the CPU for its own leaves. All runs with it but that of 14 also had [the quicker retries](the-last-revision.md).
 
 **Fuzzing.** Random schedules have no lasting slow host. So a test build made a random third of the nodes step aside for four epochs in five, in regions of any size. None of 1,000 schedules failed, in eight modes. Nor did 55 of `sites`.
 

@@ -39,5 +39,6 @@ The queue run was whole in 72 epochs of 72 before and after, with the same datag
 
 - Three fleets of twelve still miss a few nodes. In the earlier ones that we read, a link's budget was spent, or its few tries were all lost. The known issue stays.
 - **Real agents on one machine did not show the fault.** With 800 to 1,100 on two cores, no agent that had stayed up missed an answer in the runs' dumps that we read. So the gain at 100,000 is not measured.
+- In one unequal fleet of a draft, a sealed total of 703 nodes replaced one of 706 on a node, just before the deadline. No run without the change showed that. It was not traced.
 - A draft also hurried the totals of a starting fleet, which count nobody. That redrew `TestASharedQueueSeldomLeavesANodeOut`, and showed another fault, which is not mended: a minority's `partial` answer expected 201 of 200 nodes.
   Two versions of one epoch's total had given a region floors of 38 and 39. A report added a newcomer to the first, and the maker added it to the second. A report does not say which floor it counts from.
