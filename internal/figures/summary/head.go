@@ -18,7 +18,7 @@ const (
 	firstCount
 )
 
-const headCounts = 17
+const headCounts = 18
 
 // hasTails is the flag of a count that is 1 if the folds' tails and the rankings follow the senders.
 const hasTails = firstCount << 13
@@ -28,7 +28,7 @@ func (h *Head) counts(flags int) [headCounts]int {
 	return [...]int{
 		h.Counted ^ 1, h.Counted ^ h.Feeding, h.Idle, h.Stripes, h.Leaving, h.Incomplete, h.Stopping, h.Clones,
 		h.Epochs, int(h.Epoch - h.firstEpoch()), 0, 0, oneIf(h.Strangers), oneIf(flags&hasTails != 0), h.Awaiting, oneIf(h.Dated),
-		h.Provisional,
+		h.Provisional, oneIf(h.MissesPeers),
 	}
 }
 
@@ -70,7 +70,8 @@ func readHead(r *wire.Reader) (h Head, flags int) {
 	if h.Epochs > 0 {
 		h.FirstEpoch = h.Epoch - int64(c[9])
 	}
-	h.Strangers, h.Awaiting, h.Dated, h.Provisional, h.Fingerprint = c[12] != 0, c[14], c[15] != 0, c[16], r.Uint64()
+	h.Strangers, h.Awaiting, h.Dated, h.Provisional, h.MissesPeers = c[12] != 0, c[14], c[15] != 0, c[16], c[17] != 0
+	h.Fingerprint = r.Uint64()
 	if max(h.Counted+h.Idle, h.Clones, h.Stripes, h.Awaiting) > MaxNodes || max(h.Leaving, h.Stopping, h.Provisional) > h.Counted+h.Idle ||
 		max(h.Feeding, h.Incomplete) > h.mostNodes() || h.Epochs > min(c[9]+1, maxEpochs) {
 		r.Fail("counts contradict each other")

@@ -27,11 +27,11 @@ func (n *Node) isAwaited() bool {
 }
 
 // noteAwaited is told of each majority's total that has this process. The fleet may have shrunk since it stopped waiting for
-// a node, and nodes like that may be most of the fleet that they remember. So one of those needs nearly all of it.
+// a node, and nodes like that may be most of the fleet that they remember. So one of those needs nearly all of it, and a quorum.
 func (n *Node) noteAwaited(t *total.Total) {
 	s, epoch := &n.standing, t.Epoch
 	s.awaitedFrom = epoch + 1
-	if s.wasCounted = s.wasCounted || !s.wasReleased || total.NearlyAll(t.Counted+t.Idle, t.Expected); s.wasCounted {
+	if s.wasCounted = s.wasCounted || !s.wasReleased || total.NearlyAll(t.Counted+t.Idle, t.Expected) && n.isQuorum(t); s.wasCounted {
 		s.awaitedUntil = n.epochs.Open(epoch) + n.members.SilentFor()
 	}
 	if former := n.standing.former; former != (ident.ID{}) && epoch <= n.calendar.first+roster.StopEpochs { // That id cannot come back, since this node has its disk.

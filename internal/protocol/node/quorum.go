@@ -7,6 +7,7 @@ import "peerstat/internal/figures/total"
 
 // isQuorum reports whether a total's nodes are the one side that may call windows final: its voters outnumber the absent nodes.
 // A fleet that starts has no voters. It needs nearly all its nodes, and the stopped ones that windows wait for may be running too.
+// And one voter that ran on is a quorum while it takes the rest to have stopped, so former voters must have heard all whom they remember.
 func (n *Node) isQuorum(t *total.Total) bool {
 	present, running, stopped := t.Counted+t.Idle, n.members.MayBeRunning(t), n.members.StoppedBefore(t)
 	if t.Counted-t.Provisional > running-present {
@@ -16,5 +17,13 @@ func (n *Node) isQuorum(t *total.Total) bool {
 		departed, _ := n.members.Departed(t)
 		stopped += departed
 	}
-	return total.NearlyAll(present, running+stopped)
+	return total.NearlyAll(present, running+stopped) && (present >= running || !t.MissesPeers)
+}
+
+// noteQuorum is told of each majority's total that has this process.
+func (n *Node) noteQuorum(t *total.Total) {
+	if !n.standing.isVoter && n.isQuorum(t) {
+		n.standing.isVoter = true
+		n.members.EndWatch()
+	}
 }

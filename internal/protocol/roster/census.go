@@ -469,6 +469,7 @@ func (r *Roster) Raise(t *total.Total) {
 	r.place(o, isMajority && v.fleet.Lacking == 0)
 	r.followFloors()
 	r.judgeRoll(o, v)
+	r.hear(v)
 	for _, h := range r.blocks {
 		if total.RowIn(v.rows, r.of(h.region()).Name).Present() > 0 {
 			h.present = max(h.present, closed)

@@ -80,6 +80,7 @@ type Roster struct {
 	// majority is the last total of a majority that came in time, or nil.
 	majority *view
 	own      own
+	unheard  unheard
 	// In a wide fleet, ring is the neighbouring regions, and sideHubs those of the last total if that was no majority's.
 	ring, sideHubs []uint32
 	// isPlaced is set once the node has the floors of its part of the ring, and span is the part that lacked no region in the epoch spanned.
