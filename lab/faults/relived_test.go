@@ -59,3 +59,36 @@ func TestNoWriteIsConfirmedForAnEpochThatIsFinal(t *testing.T) {
 		f.confirm(f.all)
 	})
 }
+
+// The epoch has closed and has its answer, but its deadline has not come.
+func TestAClosedEpochKeepsItsWritesWhenAllClocksStepBack(t *testing.T) {
+	each(t, map[string]int{"a lone node": 1, "a fleet": 4}, func(t *testing.T, nodes int) {
+		const epoch, step = 3, 14 * time.Second
+		f := unfed(t, nodes)
+		f.until(f.midway(epoch))
+		f.confirm(f.all)
+		f.until(f.Close(epoch) + time.Second)
+		first := f.latest(0)
+		if first.Epoch != f.Base()+epoch || first.Total == nil || first.Final {
+			t.Fatalf("before the step the answer is %+v", first)
+		}
+		for _, m := range f.all {
+			f.StepClock(m, -step)
+		}
+		f.until(f.midway(epoch) + step)
+		for _, m := range f.all {
+			if r := f.request(m, 1); r.Counted || r.Epoch != first.Epoch {
+				t.Errorf("#%d says %+v", m, r)
+			}
+		}
+		f.until(f.midway(epoch+3) + step)
+		for _, m := range f.all {
+			f.With(m, func(n *node.Node, now clock.Time) {
+				if a := n.Answer(now, first.Epoch); !a.Final || a.Total == nil || a.Total.Digest != first.Total.Digest {
+					t.Errorf("#%d has another answer: %+v", m, a)
+				}
+			})
+		}
+		f.confirm(f.all)
+	})
+}
