@@ -12,7 +12,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-// These are of a fleet of which 90% or more come back from a clean stop.
+// These are of nodes that come back to a fleet which may have run on without them.
 
 // restartShapes are the sizes of some fleets' regions. The last node is the one that is apart.
 var restartShapes = map[string][]int{
@@ -121,4 +121,32 @@ func TestNearlyAllOfAFleetThatHasAgedOutIsNotAwaitedInsideACut(t *testing.T) {
 	if w.writeFor(time.Minute); !w.isAwaited(1) {
 		t.Error("it is not awaited after the heal")
 	}
+}
+
+// Three of five age out, two and then one, and meet inside a cut. They remember five nodes, of which they are most.
+func TestNodesThatHaveAgedOutAreNoQuorumInsideACut(t *testing.T) {
+	each(t, map[string]bool{"after crashes": true, "after cuts": false}, func(t *testing.T, crashes bool) {
+		s, stayed, back := openShops(t, func(_ int, cfg *node.Config) { cfg.ForgetAfter = 4 * time.Minute }, 5), span(0, 2), span(2, 5)
+		s.afterMinute(time.Minute)
+		var heals []func()
+		for _, batch := range [][]int{back[:2], back[2:]} {
+			if crashes {
+				crash(s.fleet, batch)
+			} else {
+				heals = append(heals, s.Cut(scenario.Nodes(batch...)))
+			}
+			s.until(s.Now() + 5*time.Minute)
+		}
+		s.Cut(scenario.Nodes(back...))
+		for _, heal := range heals {
+			heal()
+		}
+		if crashes {
+			s.startAll(back, scenario.SameDisk)
+		}
+		s.until(s.Now() + time.Minute)
+		if final := s.finalSides(stayed, back); !slices.Equal(final, []int{0}) {
+			t.Errorf("the minute is final on the sides %v", final)
+		}
+	})
 }

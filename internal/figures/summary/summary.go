@@ -58,7 +58,7 @@ type Head struct {
 	Awaiting int
 	// Provisional counted nodes are new, or back from a clean stop, so nodes beyond a cut may not expect them.
 	Provisional int
-	// MissesPeers is set if any covered node is back from a clean stop, and has yet to hear some node that it remembers as running.
+	// MissesPeers is set if any covered node has lost its vote, as by a clean stop, and has yet to hear some node that it remembers as running.
 	MissesPeers bool
 	// Dated is set if any covered node has taken a write in the epoch that names its own time, and so is in no live answer.
 	Dated bool

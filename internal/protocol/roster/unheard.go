@@ -16,7 +16,7 @@ type unheard struct {
 	regions []uint32
 }
 
-// WatchForAll begins that watch. It follows Restore.
+// WatchForAll begins that watch.
 func (r *Roster) WatchForAll() {
 	r.unheard = unheard{since: r.host.Now.Wall}
 	for _, f := range r.list {
