@@ -81,3 +81,28 @@ A throwaway test played 16 random cuts, crashes, stops, pauses and starts on 5 t
 | Schedules that failed | 4 of 200, all by two majorities | 0 of 1,200 |
 | Reads that were final | 53% | 54% |
 | Reads by `step` of a quiet minute that were not final, in three calm fleets | 101 of 466 | 0 of 466 |
+
+## Nine of ten
+
+**Found by** a check of the manual's exceptions, on real agents. Nine of ten stopped cleanly and started inside a cut. One side gave a final 110, and the other a final 1,010. If the nine had aged out first, an undated write got `awaited: true`, and the tenth node's final minute lacked it.
+
+**Cause.** The nine had no voters, and passed as a fleet that starts, which needed 90% of its nodes. The tenth was a voter, and took them to have stopped. We had listed this as something that no design can tell. But "not final" is right both when the tenth runs on and when it has died.
+
+**Fix.** A node that has lost its vote watches for all whom it remembers as running: the names of its own block, and 90% of each region that it knows. Until it has heard each once, its summaries have a flag. A total with that flag is no quorum by the 90% rule, unless it lacks nobody. A receipt of a node that had aged out needs a quorum too.
+The watch outlasts restarts, and ends for a node that stops, leaves, ages out or is forgotten. Nodes that have never voted keep none, so a new fleet starts as before.
+
+| Other option, none built | Why not |
+| --- | --- |
+| Need every node in one total | At 200,000 nodes some are always down. |
+| Have every process watch from its own start | Some node has always just started beside one that is down, so the flag would never clear. |
+| Regain the vote once a minute since the start is paid | Every node would have to read that minute, and one crashed lasting node would hold it for eight days. |
+| Judge by each node's own roster, with no flag | In a fleet of over 64 only a node's block knows its name. |
+
+**A second way, found while reading.** Three of five nodes age out, two and then one, and meet inside a cut. They had kept their votes, and were three of the five that they remembered. So a vote now ends when no quorum has counted its node for `--forget-after`.
+
+**Tests.** `window_restart_test.go` in `lab/faults`, on 5 to 140 nodes. The cut and a restart with some node always down also passed once in a region of 1,040. On real agents only the tenth node now says `final`, and the receipt says `awaited: false`.
+
+**Cost.** Up to two bytes in a restarted node's first summaries. After a restart of the fleet, a dead node keeps the last eight days from being final until it ages out, and a dead site until it is forgotten. Up to a tenth could stay dead before.
+After over `--forget-after` with no quorum, as in a long power cut, a majority is no longer enough either.
+
+**What is left.** A side that is most of the fleet ages the rest out after `--forget-after`, and is then a quorum too. By reasoning, so are voters that an operator has forgotten while they ran, until their votes end, and nodes that have all lost their disks.
