@@ -74,7 +74,7 @@ func TestNearlyAllOfAFleetThatStartsInsideACutCallsNoMinuteFinal(t *testing.T) {
 
 // Some node is down at every close from the start on, so no total has the whole fleet.
 func TestAFleetThatRestartsTurnsFinalThoughItIsNeverWhole(t *testing.T) {
-	eachRestartShape(t, 0, func(t *testing.T, s shops, last int) {
+	eachRestartShape(t, 0, func(_ *testing.T, s shops, last int) {
 		s.stopFor(20*time.Second, s.all)
 		s.startAll(span(0, last), scenario.SameDisk)
 		s.until(s.Now() + 40*time.Second)
