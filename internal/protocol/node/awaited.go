@@ -15,9 +15,9 @@ import (
 // MaxNamed is how many of the nodes that it waits for a window names. One read asks peers for up to maxAsked names.
 const MaxNamed, maxAsked = 8, 32
 
-// isAwaited reports whether windows are known to wait for what the node takes now. A majority that has counted it does so
-// for ForgetAfter, whatever it has heard since. Only a process on a lasting disk that has not stopped never ages out of that.
-// But no window waits for an epoch that the node has delivered, and that its clock has gone back to.
+// isAwaited reports whether windows are known to wait for the writes that the node takes now. They do for ForgetAfter after a majority has counted it,
+// and without limit for a counted process whose disk lasts.
+// They never wait for an epoch that the node has already delivered, as after its clock has gone back.
 func (n *Node) isAwaited() bool {
 	s, open := &n.standing, n.calendar.open
 	if n.calendar.counts(open) && n.book.HasDelivered(open) {
@@ -26,8 +26,9 @@ func (n *Node) isAwaited() bool {
 	return open >= s.awaitedFrom && (s.wasCounted && !n.cfg.Ephemeral || n.now.Wall < s.awaitedUntil) || n.contacts.Alone()
 }
 
-// noteAwaited is told of each majority's total that has this process. The fleet may have shrunk since it stopped waiting for
-// a node, and nodes like that may be most of the fleet that they remember. So one of those needs nearly all of it, and a quorum.
+// noteAwaited is told of each majority's total that has this process, and renews awaitedUntil. A node that the fleet had stopped waiting for needs
+// a total that is a quorum and has nearly all the nodes. The fleet may have shrunk meanwhile, and such returning nodes
+// could be a majority of the fleet that they remember.
 func (n *Node) noteAwaited(t *total.Total) {
 	s, epoch := &n.standing, t.Epoch
 	s.awaitedFrom = epoch + 1
@@ -52,7 +53,8 @@ func (n *Node) successorAwaitedUntil() time.Duration {
 	return n.standing.awaitedUntil
 }
 
-// reportNotAwaited is told of each write that is not. A healthy start has a few, so it gives the node time to be counted.
+// reportNotAwaited is called for each write that windows may not wait for.
+// A healthy start has a few, so it reports only once the node has had time to be counted.
 func (n *Node) reportNotAwaited() {
 	if n.apart() {
 		n.report(ProblemNotAwaited, "this node takes writes, but most of the fleet has not counted it for too long to be sure that windows wait for them. "+

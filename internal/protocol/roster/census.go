@@ -144,7 +144,7 @@ func (r *Roster) view(t *total.Total) *view {
 type report struct {
 	block ident.Prefix
 	tally
-	// These three are the copy's.
+	// known, falls and version are copied from held.
 	known, falls int
 	version      int64
 	// isHome is set if rolls and riders keep the copy up to date, and it has once been right and has no sign of having missed anything.
@@ -175,8 +175,9 @@ func (r *Roster) reportOf(h *held, epoch int64) report {
 	return o
 }
 
-// or returns the report from home, then that of the copy that was last known to be right, and then of the one that has had more names.
-// If that leaves a tie it is the higher, or a's when a is this node's own, since the sender's news came with b.
+// or returns the better of two reports of a block.
+// It prefers one from home, then the copy that was last known to be right, then the one that has had more names.
+// If isOwn, a is this node's own and wins a tie, since it includes the news that came with b. Otherwise the higher count wins.
 func (a report) or(b report, isOwn bool) report {
 	names := cmp.Compare(a.known, b.known)
 	if a.isHome && (isOwn || a.block.Depth() > ident.RegionDepth) {
@@ -229,8 +230,8 @@ func (r *Roster) reports(epoch int64, speaks func(*held) bool) []report {
 	return list
 }
 
-// knowsBetter reports whether a copy that has once been right can tell why a peer's report expects fewer nodes: news of one is
-// still on its way there, or that copy would lower the count and has never had as many names.
+// knowsBetter reports whether this node's report should stand against a peer's that expects fewer nodes. Its copy must once have agreed with a census.
+// Then it stands if news of a running node is still on its way to the peer, or if the peer would lower the count and has never had as many names.
 func (r *Roster) knowsBetter(h *held, epoch int64, own, other report) bool {
 	return h.version > 0 && own.expected > other.expected && (own.known > other.known && own.expected <= r.of(h.region()).Expected ||
 		slices.ContainsFunc(h.entries, func(e entry) bool { return e.state == up && e.due >= epoch }))
@@ -309,7 +310,8 @@ func (o reported) with(more report, places int) reported {
 	return o
 }
 
-// covers reports whether the copies have had the names that a floor counts: as many as old, or the very same.
+// covers reports whether the reporting copies know enough of a region for their names to replace its floor:
+// they have had as many names as the floor counts, or have the very same ones, or have seen a later fall.
 func (o reported) covers(f floor) bool {
 	asMany := o.known >= places(f.Count) && o.blocks >= 1<<BlockDepth(f.Expected)
 	return f.Expected == 0 || asMany || o.known > 0 && o.falls > f.Falls || o.expected == places(f.Count) && o.fingerprint%fingerprints == f.Fingerprint

@@ -12,6 +12,9 @@
 //   - In a fleet of many regions it keeps those of only a few, and one for the fleet (wide.go, line.go). Totals then also say who carries its zone (zones.go).
 //   - Lists of nodes are fetched from the blocks (query.go). Their problems come from the nodes themselves (survey.go, health.go).
 //
+// A copy is one node's version of a block, and home is the block that the node itself is in. A roll that has a node is a sighting of it,
+// and a majority's total that lacks it is a miss. A node ages out after enough misses, and its entry becomes a tombstone.
+//
 // Like the node that drives it, a Roster is a pure state machine, and is not safe for concurrent use.
 package roster
 
@@ -101,7 +104,7 @@ type Roster struct {
 // held is a block with what this node knows of its copy.
 type held struct {
 	block
-	// known is the most nodes that the copy has expected since the region's count last fell, which it had done falls times.
+	// known is the most nodes that the copy has expected since the region's count last fell. falls is how often the count had fallen by then.
 	known, falls int
 	// version is the last epoch in which it agreed with a majority's census, and rolled the last whose whole roll it has seen.
 	version, rolled int64
@@ -198,7 +201,8 @@ func (r *Roster) makeDue(e *entry, epoch int64) {
 	r.news++
 }
 
-// learn joins entries into a copy. Those that are news are due in an epoch, and those that the sender lacks in the open one.
+// learn joins a peer's entries into a copy. Unless due is zero, totals then carry each entry that was news up to the epoch due,
+// and each that the peer had in an older version up to the open epoch.
 func (r *Roster) learn(h *held, entries []entry, due int64) {
 	for _, e := range entries {
 		e.undate(future(r.host.Epochs, r.host.Now.Wall), h.horizon)
@@ -211,7 +215,8 @@ func (r *Roster) learn(h *held, entries []entry, due int64) {
 	}
 }
 
-// asOfClosed takes the last miss off the entries of a peer that has seen a later close, since this node is about to count it too.
+// asOfClosed adjusts the entries of a peer that has seen a later close than this node.
+// It takes one miss off each, since this node is about to count that miss itself.
 func (r *Roster) asOfClosed(entries []entry, peersClosed int64) []entry {
 	for i := 0; peersClosed > r.closed && i < len(entries); i++ {
 		if e := &entries[i]; e.missed > 0 {
@@ -247,7 +252,8 @@ func (r *Roster) sight(epoch int64, rolls roll.Book, counted bool) {
 	}
 }
 
-// tallyOf returns a copy's tally, and keeps its known up to date. Spares count from the first of a large region's recent stops.
+// tallyOf returns a copy's tally for an epoch, and brings h.known up to date.
+// In a large region, the tally's turnover has the newcomers since the first of the region's recent stops.
 func (r *Roster) tallyOf(h *held, epoch int64) tally {
 	c, f, from := &h.cached, r.of(h.region()), clock.Never
 	if !h.isWhole() && f.Churn+f.stopping > 0 {
