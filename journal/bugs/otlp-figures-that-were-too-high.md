@@ -98,9 +98,9 @@ Both came from a base that was kept only for the log's own series, and only unti
 
 Of 3,000 fresh schedules, 102378 has a flagged epoch of 11,812 for 10,000, with or without these mends. Its traffic moves to a new series during a clean restart, after a step of the clock. Not traced.
 
-### The last four
+### The last five
 
-Both untraced seeds were traced piece by piece. With those mended, 28,000 fresh schedules had no epoch that was flagged and too high, and showed two older faults of other kinds. The test always runs all four.
+Both untraced seeds were traced piece by piece. With those mended, 28,000 fresh schedules had no epoch that was flagged and too high, and showed two older faults of other kinds. The next 45,000 had one such epoch. The test always runs all five.
 
 | Seed | Read | Cause | Fix |
 | --- | --- | --- | --- |
@@ -108,8 +108,12 @@ Both untraced seeds were traced piece by piece. With those mended, 28,000 fresh 
 | 102378 | 11,812 for 10,000 | A lane moved over a gap at a restart. The gap's reports then came, passed for another process's, and were paid on top. | A lane begins anew after a gap, so growth that was held up until then comes late. |
 | 221786 | A gauge of 225 for 150, with no flag | A step back began a second series. Retries then set the old one in the next epoch, and ended the doubt about the new one. | A retry does neither. |
 | 227639 | Two metrics absent, with no flag | After a restart that kept more metrics, a retry of a silent sender's last report passed for a later one that left the others out. | Only a report with a later date leaves a series out. |
+| 332879 | 10,968 for 10,000 | The clock stepped forward in the first span after a crash. The second differed from it, and so had a script's tolerance. | A span that equals the noted interval shows a timer, whatever came before it. |
 
-These are again mends of single causes. A pool of processes and one process with a stepping clock can send the same points, so we found no one rule, and rarer schedules may still fail.
+These are again mends of single causes. A pool of processes and one process with a stepping clock can send the same points, so we found no one rule, and the fault stays open.
+Of 6,000 more schedules, 405684 read 6,500 for 5,000, flagged, as it did before these mends. The clock stepped back while the agent was down. The new process first heard a delta from after the step, and then a retry from before it, whose dates overlap as two workers' would. `TestRareSchedulesOfFaultsRaiseNoEpoch` now has that seed.
+Making every held-up delta late if it opens a second lane should mend it, but would do the same to a real pool's backlog. That was not tried.
+Seed 308677 was once flagged at its end, on a starved machine, and passed 150 times since. We suspect a stall between the two clocks that `time.Now` reads, which would look like a step.
 
 ## A total that goes back and forth
 

@@ -158,7 +158,8 @@ func (e *export) lead(s *series, r *reading, p piece, usual time.Duration) {
 	if s.isDelta && (!l.isEmpty && sender.runsBeside(s.key, l, p) || sender.hasTwinOf(s.key, l, p)) {
 		sender.sharedUntil = e.now + sender.patience(e.cfg.Epoch)
 	}
-	sender.hasTimer = sender.hasTimer || span > 0 && (span-cmp.Or(l.at-l.from, sender.notedInterval)).Abs() <= span/50
+	repeats := func(earlier time.Duration) bool { return span > 0 && (span-earlier).Abs() <= span/50 }
+	sender.hasTimer = sender.hasTimer || repeats(l.at-l.from) || repeats(sender.notedInterval)
 	if !e.queueBehind(s, p) {
 		e.catchUp(s, r, p, usual+max(l.wait, l.lastWait))
 	}

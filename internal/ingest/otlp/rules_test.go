@@ -21,6 +21,7 @@ import (
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/ingest/relabel"
+	"peerstat/internal/testtool/known"
 )
 
 var schedules = flag.Uint64("schedules", 150, "how many schedules of faults to run")
@@ -343,12 +344,18 @@ func (tr *trial) checkFigures(opens time.Duration) {
 }
 
 func TestFaultsGiveNoWrongFigureAndLoseNothingAcknowledged(t *testing.T) {
-	for _, seed := range seedsWith(474, 694, 725, 1760, 2888, 3191, 187, 335, 939, 1455, 1802, 523, 1002, 1010, 1072, 1197, 1204, 1311, 1766, 2027, 2703, 2981, 3044, 3278, 3539, 3654, 4405, 4437, 5703, 6179, 6327, 6736, 8461, 8805, 10149, 13493, 14435, 14558, 15174, 16856, 17264, 19389, 19458, 23690, 24705, 25018, 25996, 26569, 27563, 28233, 29152, 32257, 32956, 42021, 62063, 71516, 82585, 83746, 83810, 102378, 221786, 227639) {
+	for _, seed := range seedsWith(474, 694, 725, 1760, 2888, 3191, 187, 335, 939, 1455, 1802, 523, 1002, 1010, 1072, 1197, 1204, 1311, 1766, 2027, 2703, 2981, 3044, 3278, 3539, 3654, 4405, 4437, 5703, 6179, 6327, 6736, 8461, 8805, 10149, 13493, 14435, 14558, 15174, 16856, 17264, 19389, 19458, 23690, 24705, 25018, 25996, 26569, 27563, 28233, 29152, 32257, 32956, 42021, 62063, 71516, 82585, 83746, 83810, 102378, 221786, 227639, 332879) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			playFaults(t, seed)
 		})
 	}
+}
+
+func TestRareSchedulesOfFaultsRaiseNoEpoch(t *testing.T) {
+	known.Bug(t, "A flagged epoch of OTLP can be too high", "which is over", func(t *testing.T) {
+		playFaults(t, 405684)
+	})
 }
 
 func playFaults(t *testing.T, seed uint64) {
