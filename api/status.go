@@ -72,7 +72,7 @@ type Traffic struct {
 	SentBytes         uint64 `json:"sent_bytes"`
 	ReceivedDatagrams uint64 `json:"received_datagrams"`
 	ReceivedBytes     uint64 `json:"received_bytes"`
-	// ReceivedRowBytes is the part of ReceivedBytes that the node got as a keeper of the settled view.
+	// ReceivedRowBytes is the part of ReceivedBytes that the node got as a replica of the settled view.
 	ReceivedRowBytes uint64 `json:"received_row_bytes"`
 	// SentBytesByKind splits SentBytes by kind of message. The kinds may change between releases.
 	SentBytesByKind map[string]uint64 `json:"sent_bytes_by_kind,omitempty"`

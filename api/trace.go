@@ -16,7 +16,7 @@ type Trace struct {
 	SilentChildren []Node `json:"silent_children,omitempty"`
 	// Totals are those that the node held, in turn. The last is its answer.
 	Totals []TracedTotal `json:"totals"`
-	// Stripes has the last total of each stripe, if labelled series travel apart.
+	// Stripes has the last total of each series shard, if labelled series travel apart.
 	Stripes []TracedTotal `json:"stripes,omitempty"`
 	// Traffic is all gossip from this epoch's close to the next, and the worst lateness in that time.
 	Traffic Traffic `json:"traffic"`
@@ -51,7 +51,7 @@ type TracedMessage struct {
 	AckedSeconds *float64 `json:"acked_seconds,omitempty"`
 }
 
-// TracedTotal is a total that a node held. A stripe that had none has only its number.
+// TracedTotal is a total that a node held. A series shard that had none has only its number.
 type TracedTotal struct {
 	Stripe      int     `json:"stripe,omitempty"`
 	AtSeconds   float64 `json:"at_seconds"`

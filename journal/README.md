@@ -3,6 +3,22 @@
 This folder has one file for each design decision: the problem, the options that were tried, their numbers, and the wrong guesses. Single bugs are in [bugs](bugs/README.md).
 Each entry is true of the commit at which it was written. [The manual](../README.md#documentation) describes the present.
 
+Entries keep the words of their time. The code and the manual now have these:
+
+| In the journal | In the code |
+| --- | --- |
+| keeper, holder | replica |
+| steward, first keeper | primary |
+| stripe | series shard (`stripes` in a trace) |
+| shelf | history shard, `settle.Shard` |
+| slice | metric shard |
+| block of the roster | roster shard |
+| note of a feeder | checkpoint |
+| bequest | stop checkpoint |
+| memo | batch checkpoint |
+| allowance | the rate limit on datagrams, in `link` |
+| taker, adopter; heir | hand-over target; a candidate for one |
+
 ## Start here
 
 These decisions shape the rest.

@@ -69,8 +69,8 @@ func engineFlag(cmd *cobra.Command, name *string) {
 	cmd.Flags().StringVar(name, "engine", engines.Default, "one of "+engines.Names())
 }
 
-// underFaults is for grids and schedules. Its small stripes give a small fleet with few series several of them.
-var underFaults = scenario.SeriesOptions{FirstReads: 5, StripeBytes: 4000}
+// underFaults is for grids and schedules. Its small series shards give a small fleet with few series several of them.
+var underFaults = scenario.SeriesOptions{FirstReads: 5, SeriesShardBytes: 4000}
 
 // seriesFlags declares the flags for labelled series, whose defaults are in o.
 func seriesFlags(cmd *cobra.Command, o *scenario.SeriesOptions) {
@@ -82,18 +82,18 @@ func seriesFlags(cmd *cobra.Command, o *scenario.SeriesOptions) {
 	cmd.Flags().IntVar(&o.FirstReads, "first-reads", o.FirstReads, "nodes that in each epoch read a labelled metric for the first time")
 	// This is off by default: see scenario.SeriesOptions.AllRead, and journal/series.md.
 	cmd.Flags().BoolVar(&o.AllRead, "all-read", false, "have every node watch every series, not one node in each region")
-	cmd.Flags().IntVar(&o.StripeBytes, "stripe-bytes", o.StripeBytes, "what simulated nodes make a stripe's total come to, or 0 for the agent's own size")
+	cmd.Flags().IntVar(&o.SeriesShardBytes, "stripe-bytes", o.SeriesShardBytes, "what simulated nodes make a series shard's total come to, or 0 for the agent's own size")
 }
 
 // seriesArguments is the inverse of seriesFlags.
 func seriesArguments(o scenario.SeriesOptions) string {
 	if o.Routes != 0 || o.Billed != 0 {
-		return fmt.Sprintf(" --routes %d --billed %d --first-reads %d --stripe-bytes %d --all-read=%t", o.Routes, o.Billed, o.FirstReads, o.StripeBytes, o.AllRead)
+		return fmt.Sprintf(" --routes %d --billed %d --first-reads %d --stripe-bytes %d --all-read=%t", o.Routes, o.Billed, o.FirstReads, o.SeriesShardBytes, o.AllRead)
 	}
 	if o.CounterSeries == 0 && o.PerNode == 0 {
 		return ""
 	}
-	return fmt.Sprintf(" --series %d --series-per-node %d --first-reads %d --stripe-bytes %d --all-read=%t", o.CounterSeries, o.PerNode, o.FirstReads, o.StripeBytes, o.AllRead)
+	return fmt.Sprintf(" --series %d --series-per-node %d --first-reads %d --stripe-bytes %d --all-read=%t", o.CounterSeries, o.PerNode, o.FirstReads, o.SeriesShardBytes, o.AllRead)
 }
 
 // seedOrFresh returns the --seed that was given, or else a new one that is short enough to retype.

@@ -30,7 +30,7 @@ func (p *process) goClient() *client.Client {
 const hostile = "/\x1b[2J\n(all)  1"
 
 // feedLabelled has node i take (i+1) times the same requests, in each of so many epochs in a row, and returns the last.
-// Each also takes other series: with enough of them, all labelled metrics travel in stripes.
+// Each also takes other series: with enough of them, all labelled metrics travel in series shards.
 func (n *network) feedLabelled(others, epochs int) int64 {
 	return testtool.InEpochs(n.t, time.Second, epochs, func(_ int, epoch int64) {
 		for i, p := range n.nodes {
@@ -58,10 +58,10 @@ func (n *network) feedLabelled(others, epochs int) int64 {
 	})
 }
 
-// inBothLayouts runs a test with too few other series for stripes, and with too many for a headline.
+// inBothLayouts runs a test with too few other series for series shards, and with too many for a headline.
 func inBothLayouts(t *testing.T, test func(t *testing.T, others int)) {
 	t.Parallel()
-	for name, others := range map[string]int{"in the headline": 0, "in stripes": 600} {
+	for name, others := range map[string]int{"in the headline": 0, "in series shards": 600} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, others)

@@ -16,7 +16,7 @@ import (
 
 const testRoutes = 3000
 
-// feedRoutes writes enough series to every node for several stripes, in each of so many epochs in a row, and returns the last.
+// feedRoutes writes enough series to every node for several series shards, in each of so many epochs in a row, and returns the last.
 // Node i adds i+1 to each.
 func (n *network) feedRoutes(epochs int) int64 {
 	n.t.Helper()

@@ -36,7 +36,7 @@ func withHistory(t testing.TB, series int) (n *network, dir string) {
 	figures, now := body.Figures{}, time.Now().Unix()
 	figures.Epochs.Length = time.Second
 	leaf := readings.Freeze(summary.Origin{ID: ident.Of("fra", "old"), Name: "old"})
-	var hours [settle.Slices][]settle.Row
+	var hours [settle.MetricShards][]settle.Row
 	for hour := (settle.Period{Start: now - 35*86400}).In(settle.Day).In(settle.Hour); hour.End() <= now; hour.Start += 3600 {
 		leaf.Epoch = hour.Start
 		slices, err := figures.Split(body.Counted(leaf, body.Place{Expected: 1}).Bytes())
@@ -45,7 +45,7 @@ func withHistory(t testing.TB, series int) (n *network, dir string) {
 			if part == nil {
 				continue
 			}
-			row := settle.Row{Key: settle.Key{Source: settle.Source(settle.HistoryShelf(i)), Period: hour}, Weight: 1, Body: part}
+			row := settle.Row{Key: settle.Key{Source: settle.Source(settle.TopShard(i)), Period: hour}, Weight: 1, Body: part}
 			row.Body, err = figures.Over([]settle.Row{row}, nil)
 			testtool.Must(t, err)
 			store.Put(row)

@@ -22,8 +22,8 @@ func TestAnEphemeralAgentSaysWhatGoesWithItsFolder(t *testing.T) {
 	if err := writer.stop(); !errors.Is(err, ErrReadingsLost) || writer.handedOver {
 		t.Errorf("with readings of its own the stop gives %v", err)
 	}
-	heir := start()
-	if err := heir.stop(); !errors.Is(err, ErrReadingsLost) || heir.handedOver {
+	next := start()
+	if err := next.stop(); !errors.Is(err, ErrReadingsLost) || next.handedOver {
 		t.Errorf("with another process's readings the stop gives %v", err)
 	}
 }

@@ -44,7 +44,7 @@ func (a *Agent) Signalled() {
 	a.drive(a.node.Signalled)
 }
 
-// awaitExit waits while the node hands over and the keeper saves, and reports readings that neither has made safe.
+// awaitExit waits while the node hands over and the state is saved, and reports readings that neither has made safe.
 // A leave has no deadline until the context ends.
 func (a *Agent) awaitExit(ctx context.Context) error {
 	began := time.Now()
@@ -74,7 +74,7 @@ func (a *Agent) awaitExit(ctx context.Context) error {
 		a.awaitInTime(a.writes.ended, StopLimit)
 	}
 	savedBy := time.Now().Add(max(ordinaryStop-time.Since(began), lastSaveLimit))
-	a.awaitInTime(a.keeper.ended, time.Until(savedBy))
+	a.awaitInTime(a.saver.ended, time.Until(savedBy))
 	a.awaitInTime(a.writes.ended, min(time.Until(savedBy), lastSaveLimit))
 	if left.Records > 0 {
 		a.log.Info("no peer took some records of past figures: unless others hold them, windows and breakdowns will lack their epochs", "records", left.Records)

@@ -50,10 +50,10 @@ func runStoppable(t *testing.T, cfg Config, before func(*Agent)) *stoppable {
 		a.Run(ctx)
 		s.ended <- a.Lost()
 	}()
-	// The keeper must not write into a folder that is being removed.
+	// The saver must not write into a folder that is being removed.
 	t.Cleanup(func() {
 		a.Close()
-		<-a.keeper.ended
+		<-a.saver.ended
 		<-a.writes.ended
 	})
 	return s
@@ -195,11 +195,11 @@ func TestAFolderIsMarkedBeforeTheHandOverBegins(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: dir})
-	go a.keeper.run()
-	close(a.keeper.asked)
+	go a.saver.run()
+	close(a.saver.asked)
 	testtool.Eventually(t, func() (bool, string) { return store.IsStopping(dir), "the folder is not marked" })
 	a.Close()
-	<-a.keeper.ended
+	<-a.saver.ended
 }
 
 func TestAStartWaitsForAPredecessorThatIsStopping(t *testing.T) {
@@ -221,8 +221,8 @@ func TestAStartWaitsForAPredecessorInTheDefaultFolder(t *testing.T) {
 	testtool.Must(t, err)
 	defer store.MarkStopping(dir)()
 	time.AfterFunc(time.Second, release)
-	if s := runStoppable(t, Config{Name: "a", StateHome: home}, nil); s.keeper.dir != dir {
-		t.Errorf("it uses %s, and its predecessor %s", s.keeper.dir, dir)
+	if s := runStoppable(t, Config{Name: "a", StateHome: home}, nil); s.saver.dir != dir {
+		t.Errorf("it uses %s, and its predecessor %s", s.saver.dir, dir)
 	}
 }
 

@@ -18,7 +18,7 @@ const FeedersWait = "followed logs and other named writes are waiting, since thi
 // feedersWaitUsually is for how long after a start named writes may wait in a healthy fleet.
 const feedersWaitUsually = 15 * time.Second
 
-// HoldsNamedWrites reports whether a feeder is waiting for the node to hear from its keepers.
+// HoldsNamedWrites reports whether a feeder is waiting for the node to hear from its replicas.
 func (a *Agent) HoldsNamedWrites() (holds bool) {
 	a.drive(func(clock.Time) { holds = a.node.HoldsNamedWrites() })
 	return holds

@@ -55,5 +55,5 @@ func (a *Agent) saveForgotten(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
-	return errors.Join(a.rows.store.Sync(), a.keeper.save())
+	return errors.Join(a.rows.store.Sync(), a.saver.save())
 }

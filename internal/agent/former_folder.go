@@ -37,7 +37,7 @@ func (cfg Config) place() string {
 
 // takeFormerFolder gives the node's name to the folder of the stopped agent that last had its place and its fleet.
 // An older folder of that name is set aside. One that is from another place stays, since the node may as well have changed its port.
-func (k *keeper) takeFormerFolder(ctx context.Context, named, place string, keys []string) {
+func (k *saver) takeFormerFolder(ctx context.Context, named, place string, keys []string) {
 	if said := placeOf(named); place == "" || said != "" && said != place {
 		return
 	}
@@ -89,7 +89,7 @@ func replaceFolder(named, with string) error {
 	return os.Rename(with, named)
 }
 
-func (k *keeper) hasHistoryOf(fleet store.Owner) bool {
+func (k *saver) hasHistoryOf(fleet store.Owner) bool {
 	return slices.ContainsFunc(k.histories(), func(name string) bool {
 		_, err := store.Load(filepath.Join(k.dir, name), fleet, func([]byte) error { return nil })
 		return err == nil

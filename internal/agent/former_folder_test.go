@@ -17,10 +17,10 @@ func TestARenamedAgentKeepsItsFolderThoughItsNewNameHadOne(t *testing.T) {
 	run := func(name string, ago time.Duration) (folder string) {
 		a := prepare(t, Config{Name: name, Bind: bind, StateHome: home})
 		defer a.Close()
-		testtool.Must(t, a.keeper.save())
-		testtool.Must(t, os.WriteFile(filepath.Join(a.keeper.dir, name), nil, 0o600))
-		testtool.Must(t, os.Chtimes(filepath.Join(a.keeper.dir, store.FileName), time.Time{}, time.Now().Add(-ago)))
-		return a.keeper.dir
+		testtool.Must(t, a.saver.save())
+		testtool.Must(t, os.WriteFile(filepath.Join(a.saver.dir, name), nil, 0o600))
+		testtool.Must(t, os.Chtimes(filepath.Join(a.saver.dir, store.FileName), time.Time{}, time.Now().Add(-ago)))
+		return a.saver.dir
 	}
 	earlier, away := run("b", time.Hour), filepath.Join(t.TempDir(), "b")
 	testtool.Must(t, os.Rename(earlier, away))

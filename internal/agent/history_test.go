@@ -21,7 +21,7 @@ import (
 // end is crash, and waits for the last writes too.
 func end(a *Agent) {
 	crash(a)
-	<-a.keeper.ended
+	<-a.saver.ended
 }
 
 func digests(a *Agent) map[int64]uint64 {

@@ -49,10 +49,10 @@ func (a *Agent) ledgerOwner() store.Owner {
 
 // restoreLimits reads the saved ledger. If that has anything the node takes part at once, to pass it on.
 func (a *Agent) restoreLimits(isCopy bool) {
-	if a.keeper.dir == "" {
+	if a.saver.dir == "" {
 		return
 	}
-	path, _ := ledgerFolders.Choose(a.keeper.dir, a.ledgerOwner())
+	path, _ := ledgerFolders.Choose(a.saver.dir, a.ledgerOwner())
 	file, err := store.NewDir(path).Read(ledgerFile)
 	if len(file) > 0 {
 		a.limits.restored = limit.NewGate(a.cfg.Epoch, rand.Uint64())
@@ -72,7 +72,7 @@ func (a *Agent) openGate() *limit.Gate {
 	if gate == nil {
 		gate = limit.NewGate(a.cfg.Epoch, rand.Uint64())
 	}
-	if a.keeper.dir != "" {
+	if a.saver.dir != "" {
 		l.closing, l.ended = make(chan struct{}), make(chan struct{})
 		go a.saveLedger(&gate.Ledger)
 	}
@@ -91,7 +91,7 @@ func (a *Agent) saveLedger(ledger *limit.Ledger) {
 			return // A node that has only rates leaves no file.
 		}
 	}
-	path, _ := ledgerFolders.Choose(a.keeper.dir, a.ledgerOwner())
+	path, _ := ledgerFolders.Choose(a.saver.dir, a.ledgerOwner())
 	log := &ledgerLog{dir: store.NewDir(path)}
 	if l.restored == nil { // An earlier process's file may end in half a frame, so it is rewritten first.
 		log.room = ledgerGrowth

@@ -11,16 +11,16 @@ import (
 	"peerstat/internal/protocol/node"
 )
 
-const neverFoldNote = "never-fold"
+const neverFoldCheckpoint = "never-fold"
 
-// keepNeverFoldNotes saves the guard's note whenever that has changed, until ctx ends.
-func (a *Agent) keepNeverFoldNotes(ctx context.Context) {
-	notes := local.NewNotes()
-	defer close(notes)
-	go a.KeepNotes(ctx, neverFoldNote, notes)
+// keepNeverFoldCheckpoints saves the guard's checkpoint whenever that has changed, until ctx ends.
+func (a *Agent) keepNeverFoldCheckpoints(ctx context.Context) {
+	checkpoints := local.NewCheckpoints()
+	defer close(checkpoints)
+	go a.KeepCheckpoints(ctx, neverFoldCheckpoint, checkpoints)
 	for sleep(ctx, saveGap) {
-		if note := a.neverFold.Note(a.now().Wall); note != nil {
-			notes.Put(note)
+		if checkpoint := a.neverFold.Checkpoint(a.now().Wall); checkpoint != nil {
+			checkpoints.Put(checkpoint)
 		}
 	}
 }

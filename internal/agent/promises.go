@@ -16,9 +16,9 @@ type promises struct {
 	byFeeder map[string]promise
 	// last is the time of the latest call on the node.
 	last clock.Time
-	// noted is the content of the last note.
-	noted map[string]notedPromise
-	notes local.Notes
+	// saved is the content of the last checkpoint.
+	saved       map[string]savedPromise
+	checkpoints local.Checkpoints
 }
 
 type promise struct {
@@ -69,7 +69,7 @@ func (a *Agent) checkPromises(now clock.Time) {
 			a.promises.byFeeder[feeder] = p
 		}
 	}
-	a.promises.renewNote(false)
+	a.promises.renewCheckpoint(false)
 }
 
 // followStep moves the due times along with a clock that has stepped back, so that no promise falls due later for that.

@@ -54,22 +54,22 @@ func (s backdated) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, err
 // LostWrites is own.Book.LostWrites as of the start.
 func (a *Agent) LostWrites() bool { return a.writes.lostWrites }
 
-// Memos returns, once, those that earlier processes logged with their writes. See own.Book.Memos.
-func (a *Agent) Memos() (all [][]byte, current int) {
-	all, a.writes.memos = a.writes.memos, nil
-	return all, a.writes.currentMemos
+// BatchCheckpoints returns, once, those that earlier processes logged with their writes. See own.Book.BatchCheckpoints.
+func (a *Agent) BatchCheckpoints() (all [][]byte, current int) {
+	all, a.writes.batchCheckpoints = a.writes.batchCheckpoints, nil
+	return all, a.writes.currentBatchCheckpoints
 }
 
-// LogIsBehind reports whether the node ran on after Memos and the bequests were written, as on another folder. That is known soon after it has joined.
+// LogIsBehind reports whether the node ran on after the batch checkpoints and stop checkpoints were written, as on another folder. That is known soon after it has joined.
 func (a *Agent) LogIsBehind() (behind, known bool) {
 	a.drive(func(clock.Time) { behind, known = a.node.LogIsBehind() })
 	return behind, known
 }
 
-// HandOver has the node's stop leave some bytes with its keepers.
+// HandOver has the node's stop leave some bytes with its replicas.
 func (a *Agent) HandOver(state []byte) { a.drive(func(clock.Time) { a.node.HandOver(state) }) }
 
-// HandedOver returns what earlier processes gave to HandOver, joined. It waits a moment for the keepers, and reports whether they have said all.
+// HandedOver returns what earlier processes gave to HandOver, joined. It waits a moment for the replicas, and reports whether they have said all.
 func (a *Agent) HandedOver() (all []byte, known bool) {
 	a.awaitLogCheck()
 	a.drive(func(clock.Time) { all, known = a.node.HandedOver() })
@@ -116,8 +116,8 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 		return Pending{}, err
 	}
 	for _, b := range batches {
-		if b.Memo != nil {
-			w.Memo = b.Memo
+		if b.BatchCheckpoint != nil {
+			w.BatchCheckpoint = b.BatchCheckpoint
 		}
 	}
 	if asks := w.Feeder; asks.Sequence == 0 {
@@ -169,7 +169,7 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 	return p, err
 }
 
-// awaitLogCheck holds up a process's first named writes for the moment that it takes to ask its keepers.
+// awaitLogCheck holds up a process's first named writes for the moment that it takes to ask its replicas.
 func (a *Agent) awaitLogCheck() {
 	for start, checking := time.Now(), false; time.Since(start) < logCheckWait; time.Sleep(logCheckRetry) {
 		if a.drive(func(now clock.Time) { checking = a.node.ChecksLog(now) }); !checking {

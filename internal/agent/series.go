@@ -10,8 +10,8 @@ import (
 	"peerstat/internal/protocol/series"
 )
 
-// stripeBacklog is how many epochs a watcher of stripes may fall behind, since it keeps them in memory.
-const stripeBacklog = 4
+// seriesShardBacklog is how many epochs a watcher of series shards may fall behind, since it keeps them in memory.
+const seriesShardBacklog = 4
 
 // Ask says what to read.
 type Ask = node.Ask
@@ -78,7 +78,7 @@ func (w *Watcher) take(r node.Result) {
 		return
 	}
 	w.epochs = append(w.epochs[len(w.epochs)-len(w.send):], r.Epoch)
-	if len(w.epochs) <= watchBacklog && (len(r.Figures.Summaries) <= 1 || r.Epoch-w.epochs[0] <= stripeBacklog) {
+	if len(w.epochs) <= watchBacklog && (len(r.Figures.Summaries) <= 1 || r.Epoch-w.epochs[0] <= seriesShardBacklog) {
 		quiet.WakeMonitor()
 		w.send <- w.agent.datedResult(r)
 		return

@@ -22,7 +22,7 @@ func inALull(t *testing.T) *Agent {
 	t.Helper()
 	a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: t.TempDir()})
 	saved := make(chan struct{}, 1)
-	a.keeper.write = func(dir string, owner store.Owner, state []byte) error {
+	a.saver.write = func(dir string, owner store.Owner, state []byte) error {
 		err := store.Save(dir, owner, state)
 		if time.Since(a.started) >= lull && len(saved) == 0 {
 			saved <- struct{}{}
@@ -64,7 +64,7 @@ func TestStateIsSavedAsSoonAsTheFleetGrows(t *testing.T) {
 
 func TestStateIsSavedAsSoonAsTheFleetShrinks(t *testing.T) {
 	t.Parallel()
-	k := &keeper{outdated: make(chan struct{}, 1), expects: 15}
+	k := &saver{outdated: make(chan struct{}, 1), expects: 15}
 	if k.expect(15); len(k.outdated) > 0 {
 		t.Error("it saves though the fleet is as it was")
 	}
@@ -75,7 +75,7 @@ func TestStateIsSavedAsSoonAsTheFleetShrinks(t *testing.T) {
 
 func TestALargeFleetsChurnIsSavedOnceItAddsUp(t *testing.T) {
 	t.Parallel()
-	k := &keeper{outdated: make(chan struct{}, 1), expects: 200_000}
+	k := &saver{outdated: make(chan struct{}, 1), expects: 200_000}
 	for nodes := 200_000; nodes <= 200_200; nodes += 50 {
 		if k.expect(nodes); len(k.outdated) > 0 {
 			t.Fatalf("it saves at %d nodes", nodes)
@@ -152,7 +152,7 @@ func TestHistoryThatCannotBeUsedIsReported(t *testing.T) {
 func TestARenamedAgentKeepsItsDefaultFolder(t *testing.T) {
 	home, bind := t.TempDir(), testtool.LastingAddress(t)
 	old := prepare(t, Config{Name: "old", Bind: bind, StateHome: home})
-	testtool.Must(t, os.WriteFile(old.keeper.dir+"/kept", nil, 0o600))
+	testtool.Must(t, os.WriteFile(old.saver.dir+"/kept", nil, 0o600))
 	old.Close()
 	for _, cfg := range []Config{
 		{Name: "on-another-port", Bind: testtool.LastingAddress(t)},
@@ -162,7 +162,7 @@ func TestARenamedAgentKeepsItsDefaultFolder(t *testing.T) {
 	} {
 		cfg.StateHome = home
 		a := prepare(t, cfg)
-		if _, err := os.Stat(a.keeper.dir + "/kept"); (err == nil) != (cfg.Name == "renamed") {
+		if _, err := os.Stat(a.saver.dir + "/kept"); (err == nil) != (cfg.Name == "renamed") {
 			t.Errorf("%s has the old folder: %v", cfg.Name, err == nil)
 		}
 		a.Close()

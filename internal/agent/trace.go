@@ -83,7 +83,7 @@ func (t traced) public() api.Trace {
 	for _, held := range t.Totals {
 		out.Totals = append(out.Totals, t.total(held))
 	}
-	for _, held := range t.Stripes {
+	for _, held := range t.SeriesShards {
 		out.Stripes = append(out.Stripes, t.total(held))
 	}
 	slices.SortFunc(out.Stripes, func(a, b api.TracedTotal) int { return cmp.Compare(a.Stripe, b.Stripe) })

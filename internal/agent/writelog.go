@@ -38,10 +38,10 @@ type writeLog struct {
 	// stalled is set from when a receipt has waited in vain until the disk has taken that write.
 	stalled atomic.Bool
 	ended   chan struct{}
-	// These are what Agent.Memos and Agent.LostWrites return.
-	lostWrites   bool
-	memos        [][]byte
-	currentMemos int
+	// These are what Agent.BatchCheckpoints and Agent.LostWrites return.
+	lostWrites              bool
+	batchCheckpoints        [][]byte
+	currentBatchCheckpoints int
 }
 
 // fleet is whose rows the log has. Any node of that fleet may deliver them, and no other. Rows number their epochs, so the length is part of it.
@@ -67,7 +67,7 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 	})
 	a.set(err != nil, "log_damaged", "some of the write log cannot be read: %v. Windows lack those of its writes that no peer had taken. "+
 		"Check the disk and --data-dir's permissions; the notice ends at the next start", err)
-	l.memos, l.currentMemos = book.Memos()
+	l.batchCheckpoints, l.currentBatchCheckpoints = book.BatchCheckpoints()
 	l.lostWrites = book.LostWrites()
 	outdate(l.rekeyed)
 	l.Hurry() // so that the folder says whose it is before it has a row

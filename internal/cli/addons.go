@@ -43,10 +43,10 @@ type host struct {
 	Receiptless local.Sink
 	Source      local.Source
 	// View is Source for those who need the figures behind its answers.
-	View  *render.View
-	Heirs heirs
-	Epoch time.Duration
-	Log   *slog.Logger
+	View        *render.View
+	Checkpoints checkpointStore
+	Epoch       time.Duration
+	Log         *slog.Logger
 	// Mux takes further routes. GET routes need the read token, and all others the write token.
 	Mux *http.ServeMux
 	// Feeders is waited for once ctx ends, and only then does the node hand over its readings.
@@ -62,15 +62,15 @@ type host struct {
 	Bind netip.AddrPort
 }
 
-// heirs passes a feeder's state from one process of the node to the next.
-type heirs interface {
-	// A bequest outlasts only a clean and quick restart.
-	Bequeath(feeder string, state []byte)
-	Inherit(feeder string) []byte
-	BequestLife() time.Duration
-	// A note outlasts any.
-	KeepNotes(ctx context.Context, feeder string, notes <-chan []byte)
-	LastNote(feeder string) []byte
+// checkpointStore passes a feeder's state from one process of the node to the next.
+type checkpointStore interface {
+	// A stop checkpoint outlasts only a clean and quick restart.
+	SaveStopCheckpoint(feeder string, state []byte)
+	TakeStopCheckpoint(feeder string) []byte
+	StopCheckpointLife() time.Duration
+	// An ordinary checkpoint outlasts any.
+	KeepCheckpoints(ctx context.Context, feeder string, checkpoints <-chan []byte)
+	LastCheckpoint(feeder string) []byte
 	otlp.Log
 	// LastSaved is a time at which an earlier process ran, or zero.
 	LastSaved() time.Time
@@ -115,8 +115,8 @@ func statsdAddon(flags *pflag.FlagSet) starter {
 			return nil
 		}
 		h.Log.Info("taking StatsD", "statsd", listener.Addr().String())
-		listener.Recall(h.Heirs.LastNote("statsd-gauges"))
-		h.Feeders.Go(func() { h.Heirs.KeepNotes(ctx, "statsd-gauges", listener.Notes()) })
+		listener.Recall(h.Checkpoints.LastCheckpoint("statsd-gauges"))
+		h.Feeders.Go(func() { h.Checkpoints.KeepCheckpoints(ctx, "statsd-gauges", listener.Checkpoints()) })
 		h.Feeders.Go(func() { listener.Run(ctx) })
 		return nil
 	}
@@ -171,13 +171,13 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 		h.Mux.Handle(otlp.Path, receiver)
 		h.Mux.Handle(otlp.GRPCPath, receiver)
 		*h.Leavers = append(*h.Leavers, receiver.Leave)
-		receiver.Resume(h.Heirs.Inherit("otlp"))
-		receiver.Recall(h.Heirs.LastNote("otlp-senders"))
-		receiver.Recover(h.Heirs)
-		h.Feeders.Go(func() { h.Heirs.KeepNotes(ctx, "otlp-senders", receiver.Notes()) })
+		receiver.Resume(h.Checkpoints.TakeStopCheckpoint("otlp"))
+		receiver.Recall(h.Checkpoints.LastCheckpoint("otlp-senders"))
+		receiver.Recover(h.Checkpoints)
+		h.Feeders.Go(func() { h.Checkpoints.KeepCheckpoints(ctx, "otlp-senders", receiver.Checkpoints()) })
 		h.Feeders.Go(func() {
 			receiver.Run(ctx)
-			h.Heirs.Bequeath("otlp", receiver.State())
+			h.Checkpoints.SaveStopCheckpoint("otlp", receiver.State())
 		})
 		return nil
 	}
@@ -187,14 +187,14 @@ func otlpAddon(flags *pflag.FlagSet, scales *growth.Scales) starter {
 func displaysAddon(*pflag.FlagSet) starter {
 	return func(ctx context.Context, h host) error {
 		totals := prom.Register(ctx, h.Mux, h.Source, h.Epoch)
-		notes := totals.Notes()
-		h.Feeders.Go(func() { h.Heirs.KeepNotes(ctx, "prometheus-scrapers", notes) })
-		totals.Recall(h.Heirs.LastNote("prometheus-scrapers"))
-		totals.Withhold(h.Heirs.BequestLife())
-		totals.Resume(h.Heirs.Inherit("prometheus-totals"), h.Heirs.LastSaved())
+		checkpoints := totals.Checkpoints()
+		h.Feeders.Go(func() { h.Checkpoints.KeepCheckpoints(ctx, "prometheus-scrapers", checkpoints) })
+		totals.Recall(h.Checkpoints.LastCheckpoint("prometheus-scrapers"))
+		totals.Withhold(h.Checkpoints.StopCheckpointLife())
+		totals.Resume(h.Checkpoints.TakeStopCheckpoint("prometheus-totals"), h.Checkpoints.LastSaved())
 		h.Feeders.Go(func() {
 			<-ctx.Done()
-			h.Heirs.Bequeath("prometheus-totals", totals.State())
+			h.Checkpoints.SaveStopCheckpoint("prometheus-totals", totals.State())
 		})
 		promquery.Register(h.Mux, h.View)
 		dashboard.Register(h.Mux)

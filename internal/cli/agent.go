@@ -237,7 +237,7 @@ func (o *agentOptions) run(ctx context.Context, log *slog.Logger) (err error) {
 	bind, advertise := node.Addresses()
 	var feeders sync.WaitGroup
 	h := host{
-		Sink: node, Receiptless: node.WithoutReceipts(), Source: view, View: view, Heirs: node, Epoch: cfg.Epoch, Log: log, Mux: server.Mux,
+		Sink: node, Receiptless: node.WithoutReceipts(), Source: view, View: view, Checkpoints: node, Epoch: cfg.Epoch, Log: log, Mux: server.Mux,
 		Feeders: &feeders, Leavers: &leavers, DropLabels: o.dropLabels, Checking: o.check, Bind: bind,
 	}
 	if o.check {

@@ -155,9 +155,9 @@ func (f *forgery) setApart(sighting *record.Event, metric string, counted int) {
 	f.change(sighting, metric+".counted", to(counted))
 }
 
-// shortenStripe makes the flooded counter cover so many nodes in all that readers followed of an epoch.
+// shortenSeriesShard makes the flooded counter cover so many nodes in all that readers followed of an epoch.
 // One node writes it, so an early answer that lacks that node has no such counter.
-func (f *forgery) shortenStripe(epoch int64, counted int) {
+func (f *forgery) shortenSeriesShard(epoch int64, counted int) {
 	for i, e := range f.events {
 		if e.Kind != record.Followed || f.epochOf(&e) != epoch {
 			continue

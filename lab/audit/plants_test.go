@@ -184,7 +184,7 @@ var labelledPlants = []plant{
 	{"a label that did not fold in doubt", judge.Folding, func(f *forgery) {
 		f.change(f.queried("tenant_ms&by=status$"), "counters.tenant_requests.groups.0.sum_at_most", to(1e15))
 	}},
-	{"a stripe that lacks a node", judge.Series, func(f *forgery) {
+	{"a series shard that lacks a node", judge.Series, func(f *forgery) {
 		f.setApart(f.readersQuery("by=route,status,zone"), "gauges.pool_ms", 1)
 	}},
 	{"series after the deadline", judge.Series, func(f *forgery) {
@@ -194,7 +194,7 @@ var labelledPlants = []plant{
 			}
 		}
 	}},
-	{"a metric absent though its stripe has writers", judge.ExactlyOnce, func(f *forgery) {
+	{"a metric absent though its series shard has writers", judge.ExactlyOnce, func(f *forgery) {
 		read := f.queried("by=route,status,zone")
 		f.change(read, "gauges", to(object{}))
 		f.change(read, "labelled_counted", to(6))
@@ -205,28 +205,28 @@ var labelledPlants = []plant{
 		f.change(read, "counted", to(6))
 		f.change(read, "incomplete", to(5))
 	}},
-	{"a stripe's count not stated", judge.OwnSets, func(f *forgery) {
+	{"a series shard's count not stated", judge.OwnSets, func(f *forgery) {
 		f.setApart(f.queried("by=route,status,zone"), "gauges.pool_ms", 1)
 	}},
-	{"converged over a short stripe", judge.LabelledStatus, func(f *forgery) {
+	{"converged over a short series shard", judge.LabelledStatus, func(f *forgery) {
 		f.change(f.convergedQuery("by=route,status,zone"), "labelled_counted", to(6))
 	}},
 	{"converged over a short metric", judge.LabelledStatus, func(f *forgery) {
 		f.setApart(f.convergedQuery("by=route,status,zone"), "gauges.pool_ms", 6)
 	}},
-	{"partial over a stripe of 90%", judge.LabelledStatus, func(f *forgery) {
+	{"partial over a series shard of 90%", judge.LabelledStatus, func(f *forgery) {
 		read := f.convergedQuery("by=route,status,zone")
 		f.change(read, "labelled_counted", to(11))
 		f.change(read, "status", to("partial"))
 	}},
-	{"a window converged over its own short stripe", judge.LabelledStatus, func(f *forgery) {
+	{"a window converged over its own short series shard", judge.LabelledStatus, func(f *forgery) {
 		f.change(f.convergedQuery(labelledWindow), "labelled_counted", to(6))
 	}},
-	{"a window converged over a stripe that readers saw short", judge.LabelledStatus, func(f *forgery) {
-		f.shortenStripe(f.convergedQuery(labelledWindow).Epoch, 6)
+	{"a window converged over a series shard that readers saw short", judge.LabelledStatus, func(f *forgery) {
+		f.shortenSeriesShard(f.convergedQuery(labelledWindow).Epoch, 6)
 	}},
 	{"a window partial for no reason", judge.Windows, func(f *forgery) { f.change(f.convergedQuery(labelledWindow), "status", to("partial")) }},
-	{"a window rightly partial over a short stripe", nothing, func(f *forgery) {
+	{"a window rightly partial over a short series shard", nothing, func(f *forgery) {
 		read := f.convergedQuery(labelledWindow)
 		f.change(read, "labelled_counted", to(6))
 		f.change(read, "status", to("partial"))

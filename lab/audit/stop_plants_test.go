@@ -16,7 +16,7 @@ var stopPlants = []plant{
 	{"a node that left is not counted", judge.Stops, func(f *forgery) { f.dropEverywhere(leaver, leaveEpoch) }},
 	{"a node that left is still expected", judge.ScaleIn, func(f *forgery) { f.addEverywhere(leaveEpoch+1, "expected", 1) }},
 	{"a node that left is called departed", judge.Departed, func(f *forgery) { f.set(leaveEpoch+1, "departed", 1) }},
-	{"a stripe of only the nodes that did not stop", judge.StoppedSeries, func(f *forgery) { f.shortenStripe(f.origin+massStop, 3) }},
+	{"a series shard of only the nodes that did not stop", judge.StoppedSeries, func(f *forgery) { f.shortenSeriesShard(f.origin+massStop, 3) }},
 }
 
 // dropEverywhere takes a node out of the final answer of an epoch.

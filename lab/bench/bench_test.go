@@ -87,8 +87,8 @@ func TestSchedulesOfStopsAndRestarts(t *testing.T) {
 	}
 }
 
-// The port of a node behind NAT changes between its request and a keeper's reply.
-func TestAScheduleThatOnceLostAKeepersReply(t *testing.T) {
+// The port of a node behind NAT changes between its request and a replica's reply.
+func TestAScheduleThatOnceLostAReplicasReply(t *testing.T) {
 	wantSound(t, scenario.SettlingBehindNAT, "--mode settling-nat ", 3820286, 1)
 }
 
@@ -104,7 +104,7 @@ func TestSchedulesOfLargeRestartsAndCutStopsSettle(t *testing.T) {
 	wantSound(t, func(seed uint64) *scenario.Scenario {
 		s := scenario.Restarts(seed)
 		s.AddSettlement()
-		s.Settlement.StripeBytes = 0 // With dozens of tiny stripes, a stop of 222 nodes takes minutes to simulate.
+		s.Settlement.SeriesShardBytes = 0 // With dozens of tiny series shards, a stop of 222 nodes takes minutes to simulate.
 		return s
 	}, "--mode restarts ", 140, 11)
 }
@@ -119,20 +119,20 @@ func TestSchedulesWithShortEpochs(t *testing.T) {
 	wantSound(t, aim.Short, "--mode short ", 1, 20)
 }
 
-func TestSchedulesWithSeveralStripes(t *testing.T) {
+func TestSchedulesWithSeveralSeriesShards(t *testing.T) {
 	testtool.Long(t)
 	wantSound(t, func(seed uint64) *scenario.Scenario {
 		s := aim.Mixed(seed)
-		if err := s.AddSeries(scenario.SeriesOptions{CounterSeries: 500, FirstReads: 5, StripeBytes: 4000}); err != nil {
+		if err := s.AddSeries(scenario.SeriesOptions{CounterSeries: 500, FirstReads: 5, SeriesShardBytes: 4000}); err != nil {
 			t.Error(err)
 		}
 		return s
 	}, "--mode mixed --series 500 ", 1, 8)
 }
 
-// In epoch 4 a stripe counts a node that the headline does not, and only that node reported one of its metrics.
+// In epoch 4 a series shard counts a node that the headline does not, and only that node reported one of its metrics.
 func TestAWindowIsTheSumOfEpochsWhoseLanesDiffer(t *testing.T) {
-	wantSound(t, thorough(t, aim.Mixed, scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}), "--mode mixed --series 200 ", 5120157, 1)
+	wantSound(t, thorough(t, aim.Mixed, scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, SeriesShardBytes: 4000}), "--mode mixed --series 200 ", 5120157, 1)
 }
 
 // thorough draws schedules as the command does.

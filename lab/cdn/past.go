@@ -81,18 +81,18 @@ func storeDay(store *rowstore.Store, day settle.Period, leaves []*summary.Summar
 	}
 	for hour := day.In(settle.Hour); hour.Start < day.End(); hour.Start = hour.End() {
 		minutes, err := minutesOf(hour, leaves, region)
-		for slice := 0; slice < len(minutes) && err == nil; slice++ {
-			if minutes[slice] == nil {
+		for metricShard := 0; metricShard < len(minutes) && err == nil; metricShard++ {
+			if minutes[metricShard] == nil {
 				continue
 			}
-			source := settle.Source{Level: settle.Region, ID: ident.ID{Region: ident.RegionOf(region)}, Slice: uint8(slice)}
+			source := settle.Source{Level: settle.Region, ID: ident.ID{Region: ident.RegionOf(region)}, MetricShard: uint8(metricShard)}
 			regional := settle.Row{Key: settle.Key{Source: source, Period: hour}, Weight: settle.OnTime}
 			group, fleet, best := above(regional), above(above(regional)), above(above(above(regional)))
-			if regional.Body, err = figures.Join(minutes[slice]); err == nil {
+			if regional.Body, err = figures.Join(minutes[metricShard]); err == nil {
 				group.Body, err = figures.Add([]settle.Row{regional})
 			}
 			if fleet.Body = group.Body; err == nil {
-				best.Body, err = figures.JoinBest(slices.Collect(slices.Chunk(minutes[slice], 1)))
+				best.Body, err = figures.JoinBest(slices.Collect(slices.Chunk(minutes[metricShard], 1)))
 			}
 			if time.Since(time.Unix(day.Start, 0)) < settle.OpenFor {
 				store.Put(group)
@@ -123,12 +123,12 @@ func storeDay(store *rowstore.Store, day settle.Period, leaves []*summary.Summar
 
 // above returns the row that has only one other as its part.
 func above(row settle.Row) settle.Row {
-	row.Source = settle.Source(row.Shelf())
+	row.Source = settle.Source(row.Shard())
 	return row
 }
 
-// minutesOf returns, for each slice, the rows of the first minutes of an hour's quarters.
-func minutesOf(hour settle.Period, leaves []*summary.Summary, region string) (minutes [settle.Slices][]settle.Row, err error) {
+// minutesOf returns, for each metric shard, the rows of the first minutes of an hour's quarters.
+func minutesOf(hour settle.Period, leaves []*summary.Summary, region string) (minutes [settle.MetricShards][]settle.Row, err error) {
 	for i, leaf := range leaves {
 		dated := *leaf
 		dated.Epoch = hour.Start/int64(epoch/time.Second) + int64(i)*epochsPerQuarter
@@ -136,10 +136,10 @@ func minutesOf(hour settle.Period, leaves []*summary.Summary, region string) (mi
 		if err != nil {
 			return minutes, err
 		}
-		for slice, encoded := range bodies {
+		for metricShard, encoded := range bodies {
 			if encoded != nil {
-				key := settle.Key{Source: settle.Source{Level: settle.Fleet, Slice: uint8(slice)}, Period: settle.MinuteOf(figures.Epochs, dated.Epoch)}
-				minutes[slice] = append(minutes[slice], settle.Row{Key: key, Body: encoded})
+				key := settle.Key{Source: settle.Source{Level: settle.Fleet, MetricShard: uint8(metricShard)}, Period: settle.MinuteOf(figures.Epochs, dated.Epoch)}
+				minutes[metricShard] = append(minutes[metricShard], settle.Row{Key: key, Body: encoded})
 			}
 		}
 	}

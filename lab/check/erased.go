@@ -18,19 +18,19 @@ func (r Row) Has(p *Process, t Tally) bool {
 	return r.Boot == p.Boot && r.First <= t.Epoch && t.Epoch <= r.Last
 }
 
-// findErased returns the rows whose last copy went with the disk of a stop that could have no taker.
-// The disks alone excuse nothing, since a stop that fails to use a taker erases rows too.
+// findErased returns the rows whose last copy went with the disk of a stop that could have no hand-over target.
+// The disks alone excuse nothing, since a stop that fails to use a target erases rows too.
 func findErased(rec *Record) (rows []Row) {
 	for _, p := range rec.Processes {
-		if len(p.Erased) > 0 && hadNoTaker(rec, p) {
+		if len(p.Erased) > 0 && hadNoTarget(rec, p) {
 			rows = append(rows, p.Erased...)
 		}
 	}
 	return rows
 }
 
-// hadNoTaker reports whether a process stopped with most of the fleet, while all the others were down or cut off from it.
-func hadNoTaker(rec *Record, p *Process) bool {
+// hadNoTarget reports whether a process stopped with most of the fleet, while all the others were down or cut off from it.
+func hadNoTarget(rec *Record, p *Process) bool {
 	if p.Killed || p.Quitting == 0 {
 		return false
 	}

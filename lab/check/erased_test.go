@@ -12,8 +12,8 @@ import (
 	"peerstat/lab/sim"
 )
 
-// stopWithNoTaker stops 12 of 15 nodes while two are down and one is cut off. The two are back 10 s later, and then the 12 on empty disks.
-func stopWithNoTaker(t *testing.T, configure func(int, *node.Config)) *check.Record {
+// stopWithNoTarget stops 12 of 15 nodes while two are down and one is cut off. The two are back 10 s later, and then the 12 on empty disks.
+func stopWithNoTarget(t *testing.T, configure func(int, *node.Config)) *check.Record {
 	rec, err := sim.Run(t.Context(), scenario.Settling(4300845), sim.Options{Engine: rollcall.New, Configure: configure})
 	testtool.Must(t, err)
 	if broken := check.Run(rec).Violations; len(broken) > 0 {
@@ -42,7 +42,7 @@ func TestErasedRowsAreExcusedOnlyWithProof(t *testing.T) {
 				p.Erased = nil
 			}
 		},
-		"a taker was in reach": func(rec *check.Record) {
+		"a hand-over target was in reach": func(rec *check.Record) {
 			for i := range rec.Scenario.Links {
 				rec.Scenario.Links[i].Loss *= 0.9
 			}
@@ -50,7 +50,7 @@ func TestErasedRowsAreExcusedOnlyWithProof(t *testing.T) {
 		"a breakdown lacks rows that survive":        setWrites(true, 50),
 		"a plain read lacks what a live answer kept": setWrites(false, 104),
 	} {
-		rec := stopWithNoTaker(t, nil)
+		rec := stopWithNoTarget(t, nil)
 		if spoil(rec); !breaks(rec, check.Heals) {
 			t.Errorf("a loss is excused though %s", name)
 		}
@@ -59,7 +59,7 @@ func TestErasedRowsAreExcusedOnlyWithProof(t *testing.T) {
 
 func TestNodesThatKnowTheirDisksGoEraseNoRows(t *testing.T) {
 	t.Parallel()
-	rec := stopWithNoTaker(t, func(_ int, cfg *node.Config) { cfg.Ephemeral = true })
+	rec := stopWithNoTarget(t, func(_ int, cfg *node.Config) { cfg.Ephemeral = true })
 	for _, p := range rec.Processes {
 		for _, holder := range rec.Processes {
 			for _, row := range holder.Erased {

@@ -11,7 +11,7 @@ import (
 const (
 	// A write is synced within syncWithin. On a quiet fleet its row has left leavesWithin after its epoch's close.
 	syncWithin, leavesWithin = 2 * time.Second, 5 * time.Second
-	// A fault may keep a node from its keepers for lingersFor after it has ended.
+	// A fault may keep a node from its replicas for lingersFor after it has ended.
 	lingersFor = 30 * time.Second
 )
 

@@ -30,7 +30,7 @@ type Record struct {
 	// Merges maps the fingerprint of a merged summary to those of its parts.
 	// It is a hint that the checker verifies, and nil where merges cannot be seen.
 	Merges map[uint64][]uint64
-	// Outlines holds, by epoch, whom each total of a stripe counted. It is nil where they cannot be seen.
+	// Outlines holds, by epoch, whom each total of a series shard counted. It is nil where they cannot be seen.
 	Outlines map[int64][]Cover
 	// Contacts holds, by epoch and machine, the machines that it had as contacts when the epoch
 	// opened. Where it is nil, every working link counts, which demands no less of the nodes.

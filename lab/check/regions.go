@@ -5,7 +5,7 @@ import "slices"
 // mostSplit is how many regions findByRegions lets an answer count only a part of.
 const mostSplit = 3
 
-// findByRegions is for figures that do not say how many of each region they count, as a stripe's do not.
+// findByRegions is for figures that do not say how many of each region they count, as a series shard's do not.
 // Parts reach the root region by region, so most regions are counted whole or not at all.
 func (s *search) findByRegions(fingerprint uint64) set {
 	var regions [][]int

@@ -74,10 +74,10 @@ func (e *epochCheck) membersOf(what string, c Cover) set {
 	return members
 }
 
-// checkOutlines tests whom each total of a stripe counts, whether or not anyone read it.
+// checkOutlines tests whom each total of a series shard counts, whether or not anyone read it.
 func (e *epochCheck) checkOutlines() {
 	for _, c := range e.rec.Outlines[e.epoch] {
-		e.membersOf("a stripe's outline", c)
+		e.membersOf("a series shard's outline", c)
 	}
 }
 

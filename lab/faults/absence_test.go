@@ -13,7 +13,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-// Meanwhile keepers add a process's minutes up into hours, and the roster forgets the node.
+// Meanwhile replicas add a process's minutes up into hours, and the roster forgets the node.
 func TestAPositionOutlastsALongAbsence(t *testing.T) {
 	testtool.Long(t)
 	type absence struct {

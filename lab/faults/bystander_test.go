@@ -13,13 +13,13 @@ import (
 	"peerstat/lab/sim"
 )
 
-// carriersOf returns the machines in a random order, but first those that made a stripe of an epoch, and then its other parents.
+// carriersOf returns the machines in a random order, but first those that made a series shard of an epoch, and then its other parents.
 func (f *tenanted) carriersOf(epoch int64) []int {
 	weight := map[link.Addr]int{}
 	for _, m := range f.all {
 		f.With(m, func(n *node.Node, now clock.Time) {
 			trace, _ := n.Trace(now, f.Base()+epoch)
-			for _, held := range trace.Stripes {
+			for _, held := range trace.SeriesShards {
 				weight[held.Maker], weight[held.Giver.Addr] = 2, max(weight[held.Giver.Addr], 1)
 			}
 		})
@@ -47,8 +47,8 @@ func (f *fleet) restartCleanly(machines []int) {
 	}
 }
 
-// A stripe's maker, a parent in it and one more restart just as it is made.
-func TestARestartOfAStripesCarriersLeavesNobodyOut(t *testing.T) {
+// A series shard's maker, a parent in it and one more restart just as it is made.
+func TestARestartOfASeriesShardsCarriersLeavesNobodyOut(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	inFleets(t, 12, func(t *testing.T, o scenario.Options) {

@@ -12,10 +12,10 @@ import (
 )
 
 // readAlongAChain returns how many reads by region it made, and how many failed once and twice.
-// Every node is connected, and has the whole answer. Most cannot reach a holder directly or through one relay.
+// Every node is connected, and has the whole answer. Most cannot reach a replica directly or through one relay.
 func readAlongAChain(t *testing.T, o scenario.Options) (made, once, twice int) {
 	t.Helper()
-	l := startStriped(t, 1<<20, o, 7, 7, 7, 7, 7, 7, 7)
+	l := startSharded(t, 1<<20, o, 7, 7, 7, 7, 7, 7, 7)
 	l.after(2, 0)
 	for _, link := range scenario.Chain(scenario.Span{}, 0, regions(7)...) {
 		l.Impair(link)

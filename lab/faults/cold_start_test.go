@@ -262,7 +262,7 @@ func TestACrowdJoinsASmallFleet(t *testing.T) {
 }
 
 // A stream does so for each epoch that ends with no answer.
-func TestACrowdAsksNoKeeperForTheEpochsOfItsStart(t *testing.T) {
+func TestACrowdAsksNoReplicaForTheEpochsOfItsStart(t *testing.T) {
 	t.Parallel()
 	reads := 0
 	tap := func(_ time.Duration, _ int, _ netip.AddrPort, payload []byte) {

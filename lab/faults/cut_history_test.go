@@ -48,7 +48,7 @@ func TestASidesHistoryOutlivesARestartOfAllOfIt(t *testing.T) {
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) { wantTheMajoritysHistory(t, o, 0, sim.Options{}) })
 }
 
-// Five keepers are in at most five of the ten regions, so most sides must find their own.
+// Five replicas are in at most five of the ten regions, so most sides must find their own.
 func TestACutOffRegionGivesAnOldDiskTheAnswersFromBeforeTheCut(t *testing.T) {
 	testtool.Long(t)
 	inFleets(t, 10, func(t *testing.T, o scenario.Options) {

@@ -252,10 +252,10 @@ func TestALongHistoryIsHandedOverOrReported(t *testing.T) {
 		f.until(f.midway(4))
 		f.Kill(0)
 		var history []settle.Key
-		for i := range 30 * settle.Slices {
+		for i := range 30 * settle.MetricShards {
 			day := settle.EpochOf(s.Calendar(), f.Base()).In(settle.Day)
-			day.Start -= int64(1+i/settle.Slices) * settle.Day.Seconds()
-			history = append(history, settle.Key{Source: settle.Source(settle.HistoryShelf(i % settle.Slices)), Period: day})
+			day.Start -= int64(1+i/settle.MetricShards) * settle.Day.Seconds()
+			history = append(history, settle.Key{Source: settle.Source(settle.TopShard(i % settle.MetricShards)), Period: day})
 			disks[0].Put(settle.Row{Key: history[i], Weight: 1, Body: make([]byte, 40<<10)})
 		}
 		f.Start(0, scenario.SameDisk)

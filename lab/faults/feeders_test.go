@@ -33,7 +33,7 @@ func TestACrashInAFleetsFirstSecondsHoldsUpNoFeeder(t *testing.T) {
 		f.Start(1, scenario.EmptyDisk)
 		f.until(f.Now() + c.lasts - 10*ms)
 		f.With(1, func(n *node.Node, now clock.Time) {
-			_, _ = n.Write(now, &node.Write{Write: own.Write{Memo: []byte("a running total")}}) // It counts if an epoch has opened.
+			_, _ = n.Write(now, &node.Write{Write: own.Write{BatchCheckpoint: []byte("a running total")}}) // It counts if an epoch has opened.
 		})
 		f.until(f.Now() + 10*ms)
 		f.Kill(1)

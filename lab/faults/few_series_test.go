@@ -53,11 +53,11 @@ func hitsIn(figures series.Figures) (sum, routes int) {
 	return 0, 0
 }
 
-func TestFewSeriesTravelInTheHeadlineAndManyInStripes(t *testing.T) {
+func TestFewSeriesTravelInTheHeadlineAndManyInShards(t *testing.T) {
 	t.Parallel()
 	// The series grow slowly, then suddenly in a merge, and then suddenly on each node. Each time they shrink again.
 	routes := []int{2: 0, 2, 2, 20, 20, 2, 2, 2, 150, 2, 2, 600, 0, 0}
-	stripes := []int{2: 0, 0, 0, 0, 1, 1, 0, 0, 1, 1, 0, 1, 4, 0}
+	shards := []int{2: 0, 0, 0, 0, 1, 1, 0, 0, 1, 1, 0, 1, 4, 0}
 	const first = 2
 	f := unfed(t, 15, 10, 5)
 	var watched []node.Result
@@ -75,8 +75,8 @@ func TestFewSeriesTravelInTheHeadlineAndManyInStripes(t *testing.T) {
 		want := routes[epoch] * len(f.all)
 		all += want
 		r := f.ask(20, node.Ask{Epoch: new(f.Base() + epoch), ByRegion: true})
-		if sum, found := hitsIn(r.Figures); sum != want || found != want || r.Total.Stripes != stripes[epoch] {
-			t.Errorf("epoch %d: %d hits in %d series and %d stripes, not %d in %d", epoch, sum, found, r.Total.Stripes, want, stripes[epoch])
+		if sum, found := hitsIn(r.Figures); sum != want || found != want || r.Total.SeriesShards != shards[epoch] {
+			t.Errorf("epoch %d: %d hits in %d series and %d series shards, not %d in %d", epoch, sum, found, r.Total.SeriesShards, want, shards[epoch])
 		}
 		for _, region := range r.Regions {
 			if sum, _ := hitsIn(region.Figures); sum != routes[epoch]*region.Counted {
@@ -113,8 +113,8 @@ func TestSeriesAreWholeWhenNodesDisagreeOnHowTheyTravel(t *testing.T) {
 			f.writeRoutes(m, routes)
 		}
 	}
-	if large, small := f.latest(0).Total, f.latest(33).Total; large.Stripes == 0 || small.Stripes > 0 {
-		t.Fatalf("the sides have %d and %d stripes", large.Stripes, small.Stripes)
+	if large, small := f.latest(0).Total, f.latest(33).Total; large.SeriesShards == 0 || small.SeriesShards > 0 {
+		t.Fatalf("the sides have %d and %d series shards", large.SeriesShards, small.SeriesShards)
 	}
 	heal()
 	f.wantWhole(healed, f.all)

@@ -106,7 +106,7 @@ func TestAHandOverCountsOnceBesideItsSuccessor(t *testing.T) {
 	})
 }
 
-func TestAHandOverOutlivesItsAdopters(t *testing.T) {
+func TestAHandOverOutlivesItsTargets(t *testing.T) {
 	each(t, map[string]bool{"two are killed": true, "all three stop": false}, func(t *testing.T, kill bool) {
 		// The region's other three nodes are the nearest.
 		f := unfed(t, 20, 4)
@@ -232,7 +232,7 @@ func TestAMinoritysTotalIsNoProofThatANodeIsCounted(t *testing.T) {
 func TestSeriesWaitOnDiskWhileEveryNodeRestarts(t *testing.T) {
 	testtool.Long(t)
 	fleets := map[string][]int{"a fleet of one": {1}, "the whole fleet": {20, 10}}
-	each(t, map[string]int{"in the headline": 2, "in stripes": 600}, func(t *testing.T, routes int) {
+	each(t, map[string]int{"in the headline": 2, "in series shards": 600}, func(t *testing.T, routes int) {
 		within(t, fleets, func(t *testing.T, sizes []int) {
 			moments := map[string]time.Duration{"early": -8 * time.Second, "after the epoch has begun": -3500 * ms}
 			within(t, moments, func(t *testing.T, at time.Duration) {

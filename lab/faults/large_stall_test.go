@@ -15,8 +15,8 @@ import (
 	"peerstat/lab/sim"
 )
 
-// Those that stand in for the stalled carriers have only their own blocks' rolls of the epoch before.
-func TestAfterAMassStallEachNodeOfALargeRegionKnowsWhoOfItsBlockIsCounted(t *testing.T) {
+// Those that stand in for the stalled carriers have only their own roster shards' rolls of the epoch before.
+func TestAfterAMassStallEachNodeOfALargeRegionKnowsWhoOfItsRosterShardIsCounted(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const size, epoch = 1100, 3
@@ -37,12 +37,12 @@ func TestAfterAMassStallEachNodeOfALargeRegionKnowsWhoOfItsBlockIsCounted(t *tes
 	f.until(closes + 9*time.Second)
 	uninformed := 0
 	for id, e := range engines {
-		if !e.Roll(f.Base() + epoch).Holds(all.Of(id.Region).Within(id.Prefix(roster.BlockDepth(size)))) {
+		if !e.Roll(f.Base() + epoch).Holds(all.Of(id.Region).Within(id.Prefix(roster.ShardDepth(size)))) {
 			uninformed++
 		}
 	}
 	if uninformed > 0 {
-		t.Errorf("%d nodes lack some of their block's roll", uninformed)
+		t.Errorf("%d nodes lack some of their roster shard's roll", uninformed)
 	}
 	f.wantWhole(epoch, f.all)
 	f.check()

@@ -14,7 +14,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-// A snapshot of a disk has no sign that it is a copy, so only the keepers know that the node ran on after it.
+// A snapshot of a disk has no sign that it is a copy, so only the replicas know that the node ran on after it.
 func TestAPositionIsGivenUnlessTheDiskIsAnOldSnapshot(t *testing.T) {
 	each(t, map[string]bool{"the same disk": false, "a snapshot": true}, func(t *testing.T, restored bool) {
 		f := startWith(t, inRegions(t, scenario.Options{Epochs: 80}, 6), sim.Options{Unfed: true})
@@ -101,7 +101,7 @@ func TestARetryIsKnownOnAnotherDisk(t *testing.T) {
 }
 
 // A deploy on empty disks takes the node and its neighbours within a moment, so those that it asks go or have just come.
-func TestARetryIsKnownWhenTheKeepersRestartToo(t *testing.T) {
+func TestARetryIsKnownWhenTheReplicasRestartToo(t *testing.T) {
 	const writer = 0
 	type deploy struct {
 		stays int
@@ -123,7 +123,7 @@ func TestARetryIsKnownWhenTheKeepersRestartToo(t *testing.T) {
 	})
 }
 
-// The takers of the stops are then no keepers, and the second process has next to no time to pass on what it learnt.
+// The hand-over targets of the stops are then no replicas, and the second process has next to no time to pass on what it learnt.
 func TestARetryIsKnownThroughTwoDeploysOfALargeRegion(t *testing.T) {
 	testtool.Long(t)
 	type deploy struct {
@@ -237,10 +237,10 @@ func TestAFirstNamedWriteAfterTheFirstAnswerIsNotHeldUp(t *testing.T) {
 }
 
 func TestAStopsPositionIsFoundAmidCrashes(t *testing.T) {
-	each(t, map[string]time.Duration{"its takers are back at once": time.Second, "they stay away": 45 * time.Second}, func(t *testing.T, down time.Duration) {
+	each(t, map[string]time.Duration{"its hand-over targets are back at once": time.Second, "they stay away": 45 * time.Second}, func(t *testing.T, down time.Duration) {
 		const writer = 7
 		f := startWith(t, inRegions(t, scenario.Options{Epochs: 40}, 5, 4), sim.Options{Unfed: true})
-		takers, last := without(span(5, 9), writer), own.Feeder{ID: "f", Sequence: 3, Position: "last"}
+		targets, last := without(span(5, 9), writer), own.Feeder{ID: "f", Sequence: 3, Position: "last"}
 		f.until(f.Open(3).Truncate(time.Minute) + time.Minute)
 		f.retry(writer, own.Feeder{ID: "f", Sequence: 1, Position: "first"})
 		f.Kill(writer)
@@ -249,13 +249,13 @@ func TestAStopsPositionIsFoundAmidCrashes(t *testing.T) {
 		f.until(f.Now() + f.Length + 3*time.Second)
 		f.retry(writer, last)
 		f.stop(writer)
-		for _, m := range takers {
+		for _, m := range targets {
 			f.Kill(m)
 		}
 		f.Start(writer, scenario.EmptyDisk)
 		for back, sure := f.Now()+down, false; !sure; f.until(f.Now() + 100*ms) {
-			for ; f.Now() >= back && len(takers) > 0; takers = takers[1:] {
-				f.Start(takers[0], scenario.SameDisk)
+			for ; f.Now() >= back && len(targets) > 0; targets = targets[1:] {
+				f.Start(targets[0], scenario.SameDisk)
 			}
 			f.With(writer, func(n *node.Node, now clock.Time) {
 				var latest own.Feeder

@@ -11,7 +11,7 @@ import (
 )
 
 // Some nodes of a region crash, and keep their disks. Two more lose theirs once an epoch's writes have had their time to leave.
-func TestAClosedEpochLeavesItsNodeThoughItsKeepersAreDown(t *testing.T) {
+func TestAClosedEpochLeavesItsNodeThoughItsReplicasAreDown(t *testing.T) {
 	testtool.Long(t)
 	each(t, map[string]time.Duration{"10 s": 10 * time.Second, "2 s": 2 * time.Second}, func(t *testing.T, length time.Duration) {
 		inFleets(t, 8, func(t *testing.T, o scenario.Options) {

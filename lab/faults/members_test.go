@@ -15,8 +15,8 @@ import (
 	"peerstat/lab/sim"
 )
 
-// bothSizes are a fleet in which every node holds every block, and one that needs keepers. Each ends with a region of four.
-var bothSizes = map[string][]int{"small": {8, 6, 4}, "with keepers": {40, 20, 10, 8, 4}}
+// bothSizes are a fleet in which every node holds every roster shard, and one that needs replicas. Each ends with a region of four.
+var bothSizes = map[string][]int{"small": {8, 6, 4}, "with replicas": {40, 20, 10, 8, 4}}
 
 // members returns all the pages of a query, and how many there were.
 func (f *fleet) members(asker int, q roster.Query) (all []roster.Member, pages int) {
@@ -146,7 +146,7 @@ func TestACrashedNodeAgesOutAmidReplacements(t *testing.T) {
 }
 
 func TestAFleetWhoseCrashedHalvesAreReplacedEndsWhole(t *testing.T) {
-	each(t, map[string][]int{"six": {6}, "with keepers": {40, 20, 10}}, func(t *testing.T, sizes []int) {
+	each(t, map[string][]int{"six": {6}, "with replicas": {40, 20, 10}}, func(t *testing.T, sizes []int) {
 		f := pods(t, sizes...)
 		half := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return m < 3 || m%2 == 1 && m > 5 })
 		for wave := range int64(3) {
@@ -208,8 +208,8 @@ func TestASiteOfGuestsKeepsItsNames(t *testing.T) {
 	})
 }
 
-// A tenth of the region stops, and as many start under new names. Most of them are in other blocks than the nodes that they follow.
-func TestNewcomersTakeOverAcrossTheBlocksOfALargeRegion(t *testing.T) {
+// A tenth of the region stops, and as many start under new names. Most of them are in other roster shards than the nodes that they follow.
+func TestNewcomersTakeOverAcrossTheRosterShardsOfALargeRegion(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const nodes, crashed, replaced = 1100, 10, 100
@@ -230,7 +230,7 @@ func TestNewcomersTakeOverAcrossTheBlocksOfALargeRegion(t *testing.T) {
 	}
 	f.wantMembers(30, roster.Query{Limit: 4, State: roster.Silent}, span(3, 3+crashed)...)
 
-	// The blocks become one.
+	// The roster shards become one.
 	for _, m := range span(600, 680) {
 		f.Leave(m)
 	}

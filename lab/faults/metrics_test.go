@@ -104,15 +104,15 @@ func TestEstablishedMetricsSurviveTheHeadlinesLimit(t *testing.T) {
 				}
 			}
 			headline := f.final(last, f.all).Total.Summary()
-			if seen < 20*last || headline.Stripes == 0 || len(headline.Dropped) > 0 || headline.MoreDropped {
-				t.Errorf("%d answers were checked, and the last has %d stripes and drops %v", seen, headline.Stripes, headline.Dropped)
+			if seen < 20*last || headline.SeriesShards == 0 || len(headline.Dropped) > 0 || headline.MoreDropped {
+				t.Errorf("%d answers were checked, and the last has %d series shards and drops %v", seen, headline.SeriesShards, headline.Dropped)
 			}
 			for name := range writers[last] {
-				if place := headline.Locate(summary.Key{Kind: summary.Gauge, Name: name}); place != summary.Held && place != summary.InStripe {
-					t.Errorf("%s is neither in the last headline nor left to its stripe", name)
+				if place := headline.Locate(summary.Key{Kind: summary.Gauge, Name: name}); place != summary.Held && place != summary.InSeriesShard {
+					t.Errorf("%s is neither in the last headline nor left to its series shard", name)
 				}
 			}
-			// The stripes of the first flooded epoch are long gone from every node but their holders.
+			// The series shards of the first flooded epoch are long gone from every node but their replicas.
 			for _, epoch := range []int64{last, last - 1, flooded + 1, flooded} {
 				for _, m := range []int{0, 21, 29} {
 					wantGauges(t, f.readAll(epoch, m), writers[epoch])

@@ -40,13 +40,13 @@ func (f *fleet) hostOf(machine int) (host int) {
 
 func TestGuestsAreCountedAndCarryNothing(t *testing.T) {
 	t.Parallel()
-	l := startLabelledIn(t, smallStripes, edgeFleet(t, lossy))
+	l := startLabelledIn(t, smallSeriesShards, edgeFleet(t, lossy))
 	for epoch := int64(2); epoch < 6; epoch++ {
 		l.after(epoch, l.Length*3/2+100*ms)
 		l.wantWhole(epoch, l.all)
 		l.wantRead(epoch, every(3, edgeGuests), l.all)
 		if roots := without(l.rootsOf(epoch, 99), edgeReachable...); len(roots) > 0 {
-			t.Errorf("epoch %d: the guests %v have made stripes", epoch, roots)
+			t.Errorf("epoch %d: the guests %v have made series shards", epoch, roots)
 		}
 	}
 	for _, m := range l.all {
@@ -140,11 +140,11 @@ func TestLossMakesNoNodeAGuestAndShowsNoSmallMTU(t *testing.T) {
 }
 
 func TestSeriesCrossAPathThatLosesLargeDatagrams(t *testing.T) {
-	type path struct{ mtu, stripeBytes, suffix int }
+	type path struct{ mtu, seriesShardBytes, suffix int }
 	each(t, map[string]path{
-		"a wide tunnel, with long labels": {1100, 0, 40}, "a tunnel, in the headline": {800, 0, 0}, "the least MTU, in stripes": {576, smallStripes, 0},
+		"a wide tunnel, with long labels": {1100, 0, 40}, "a tunnel, in the headline": {800, 0, 0}, "the least MTU, in series shards": {576, smallSeriesShards, 0},
 	}, func(t *testing.T, p path) {
-		l := startStriped(t, p.stripeBytes, lossy, 10, 6, 4)
+		l := startSharded(t, p.seriesShardBytes, lossy, 10, 6, 4)
 		l.suffix = strings.Repeat("x", p.suffix)
 		named := func() bool {
 			return slices.ContainsFunc(l.all, func(m int) bool { return l.shows(m, node.ProblemMTU) })

@@ -13,7 +13,7 @@ import (
 )
 
 // Overload loses messages much as short cuts do.
-func TestARestartThatItsKeepersMissedIsNoDeparture(t *testing.T) {
+func TestARestartThatItsReplicasMissedIsNoDeparture(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	f := startWith(t, inRegions(t, ordinary, 34, 20, 10, 12), sim.Options{Unfed: true, Unchecked: true})

@@ -77,8 +77,8 @@ func fourOnSlowLinks(fleet uint64) *scenario.Scenario {
 // In fourOnSlowLinks, the node that reaches only one other, and the epoch in which it does.
 const oneLinkNode, oneLinkEpoch = 1, 3
 
-// A stripe that borrows nothing is late far more often than short, so the test also counts the late ones.
-func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
+// A series shard that borrows nothing is late far more often than short, so the test also counts the late ones.
+func TestASeriesShardTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	var bridged, late int
@@ -93,16 +93,16 @@ func TestAStripeTakesTheWayOutThatItsHeadlineFound(t *testing.T) {
 		if at, ok := f.untilHeadlineIsBridged(); ok {
 			f.until(at + 2*time.Second) // a round trip of 1.2 s, and another try
 			bridged++
-			if !slices.ContainsFunc(f.traceOf(oneLinkNode, oneLinkEpoch).Stripes, f.hasMost) {
+			if !slices.ContainsFunc(f.traceOf(oneLinkNode, oneLinkEpoch).SeriesShards, f.hasMost) {
 				late++
 			}
 		}
 		f.until(s.End())
 		f.check()
 	}
-	t.Logf("%d headlines got a majority's total over a bridge, and %d of their stripes had none 2 s later", bridged, late)
+	t.Logf("%d headlines got a majority's total over a bridge, and %d of their series shards had none 2 s later", bridged, late)
 	if bridged == 0 || 4*late > bridged {
-		t.Error("want some such headlines, and at most a quarter of their stripes late")
+		t.Error("want some such headlines, and at most a quarter of their series shards late")
 	}
 }
 
@@ -124,8 +124,8 @@ func (f *fleet) untilHeadlineIsBridged() (at time.Duration, ok bool) {
 	return 0, false
 }
 
-// Where that node makes the headline itself, its stripe can only guess the way out. See journal/bugs/a-maker-with-no-way-out.md.
-func TestTheStripeOfAHeadlinesMakerFindsItsOneLink(t *testing.T) {
+// Where that node makes the headline itself, its series shard can only guess the way out. See journal/bugs/a-maker-with-no-way-out.md.
+func TestTheSeriesShardOfAHeadlinesMakerFindsItsOneLink(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	endShort := []uint64{13, 19} // the fleets in which it was found
@@ -149,8 +149,8 @@ func TestTheStripeOfAHeadlinesMakerFindsItsOneLink(t *testing.T) {
 	}))
 }
 
-// A node wakes 9.6 s after the close, in a region that reaches the fleet over two slow links. Only its stripes are counted.
-func TestAVeryLateRevisionOfAStripeReachesEveryReader(t *testing.T) {
+// A node wakes 9.6 s after the close, in a region that reaches the fleet over two slow links. Only its series shards are counted.
+func TestAVeryLateRevisionOfASeriesShardReachesEveryReader(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A very late node can leave readers behind slow links on other labelled figures", `ends on other series`, untilOneFails(100, func(t *testing.T, draw uint64) {
@@ -160,8 +160,8 @@ func TestAVeryLateRevisionOfAStripeReachesEveryReader(t *testing.T) {
 	}))
 }
 
-// A quarter of the nodes are back just before the last call, so their parts come late in every stripe.
-func TestStripesAreWholeWhereEveryLinkIsSlow(t *testing.T) {
+// A quarter of the nodes are back just before the last call, so their parts come late in every series shard.
+func TestSeriesShardsAreWholeWhereEveryLinkIsSlow(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "Labelled metrics can end short while every link is slow", `promise 3.* (ends on series|has none by the deadline)`, untilOneFails(150, func(t *testing.T, seed uint64) {
@@ -172,8 +172,8 @@ func TestStripesAreWholeWhereEveryLinkIsSlow(t *testing.T) {
 	}))
 }
 
-// A node restarts 10 s after a close, behind slow links. It gets that epoch's headline, and of its stripe has only a total of no node.
-func TestAStripeOfNoNodeIsNotReadAsAnEpochsLabelledMetrics(t *testing.T) {
+// A node restarts 10 s after a close, behind slow links. It gets that epoch's headline, and of its series shard has only a total of no node.
+func TestASeriesShardOfNoNodeIsNotReadAsAnEpochsLabelledMetrics(t *testing.T) {
 	t.Parallel()
 	s := scenario.Slowed(9345119)
 	s.Thorough = true

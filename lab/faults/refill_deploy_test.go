@@ -35,8 +35,8 @@ func TestTheHistoryIsWholeRightAfterAFastDeployOnEmptyDisks(t *testing.T) {
 	})
 }
 
-// All but one node lose their disks, so the keepers have nothing until that one has given them its rows.
-func TestNewKeepersDoNotPassTheirEmptyShelfOffAsTheHistory(t *testing.T) {
+// All but one node lose their disks, so the replicas have nothing until that one has given them its rows.
+func TestNewReplicasDoNotPassTheirEmptyHistoryShardOffAsTheHistory(t *testing.T) {
 	testtool.Long(t)
 	inFleets(t, 8, func(t *testing.T, o scenario.Options) {
 		f := startWith(t, inRegions(t, o, 3, 3, 2), sim.Options{Unchecked: true})

@@ -74,7 +74,7 @@ func TestMassRestartsOnOldDisksDoNotSpreadACutSidesAnswers(t *testing.T) {
 	})
 }
 
-// Nodes that saw only a minority's answers stop while most of the fleet is down, and their heirs cannot yet tell whether there are better ones.
+// Nodes that saw only a minority's answers stop while most of the fleet is down, and their hand-over targets cannot yet tell whether there are better ones.
 func TestAMinoritysAnswersOutliveThoseWhoSawThem(t *testing.T) {
 	testtool.Long(t)
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {

@@ -8,8 +8,8 @@ import (
 	"peerstat/internal/protocol/node"
 )
 
-// A region's few series stay in its share of the headline, though the fleet's have gone to a stripe that counts other nodes.
-func TestRegionsAddUpThoughAStripeCountsOtherNodes(t *testing.T) {
+// A region's few series stay in its share of the headline, though the fleet's have gone to a series shard that counts other nodes.
+func TestRegionsAddUpThoughASeriesShardCountsOtherNodes(t *testing.T) {
 	t.Parallel()
 	const epoch, routes, dying = 3, 150, 29
 	f := unfed(t, 15, 10, 5)
@@ -21,9 +21,9 @@ func TestRegionsAddUpThoughAStripeCountsOtherNodes(t *testing.T) {
 	f.Kill(dying)
 	f.until(f.Deadline(epoch) + time.Second)
 	r := f.ask(20, node.Ask{Epoch: new(f.Base() + epoch), ByRegion: true})
-	_, stripe := r.Figures.Metric(summary.Counter, "hits")
-	if r.Total.Counted != len(f.all) || stripe.Counted != len(f.all)-1 {
-		t.Fatalf("the headline counts %d nodes and the stripe %d", r.Total.Counted, stripe.Counted)
+	_, shard := r.Figures.Metric(summary.Counter, "hits")
+	if r.Total.Counted != len(f.all) || shard.Counted != len(f.all)-1 {
+		t.Fatalf("the headline counts %d nodes and the series shard %d", r.Total.Counted, shard.Counted)
 	}
 	for _, name := range []string{"requests", "hits"} {
 		whole, _ := r.Figures.Metric(summary.Counter, name)

@@ -22,7 +22,7 @@ func TestHistoryOutlivesTheRegionsThatMadeIt(t *testing.T) {
 			for _, m := range fresh {
 				s.Nodes[m].Spare = true
 			}
-			f := startWith(t, s, sim.Options{Unfed: true, Configure: func(_ int, cfg *node.Config) { cfg.StripeBytes = 1 << 20 }})
+			f := startWith(t, s, sim.Options{Unfed: true, Configure: func(_ int, cfg *node.Config) { cfg.SeriesShardBytes = 1 << 20 }})
 			for epoch := int64(2); epoch <= last; epoch++ {
 				f.until(f.midway(epoch))
 				for _, m := range old {
@@ -51,7 +51,7 @@ func TestHistoryOutlivesTheRegionsThatMadeIt(t *testing.T) {
 	})
 }
 
-// After a rolling deploy the keepers of the past stop, and those that are next in line stop with them.
+// After a rolling deploy the replicas of the past stop, and those that are next in line stop with them.
 func TestHistoryOutlivesADeployAndThenAScaleIn(t *testing.T) {
 	testtool.Long(t)
 	for first := 0; first < 30; first += 6 {

@@ -9,7 +9,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-// The last mark is made inside the cut, so it names every earlier minute. Keepers must show that each has arrived.
+// The last mark is made inside the cut, so it names every earlier minute. Replicas must show that each has arrived.
 func TestRetriesAreKnownOnceTheMinutesOfACutHaveLeft(t *testing.T) {
 	const writer, writes = 5, 3
 	f := startWith(t, inRegions(t, scenario.Options{Epochs: 60}, 6), sim.Options{Unfed: true})

@@ -85,7 +85,7 @@ func TestACutOffProcessIsOwedWhateverItsNamesakeDoes(t *testing.T) {
 	})
 }
 
-// The keepers of the first one's rows are cut off with it, so only the roster knows of it.
+// The replicas of the first one's rows are cut off with it, so only the roster knows of it.
 func TestAProcessIsOwedThoughItsWholeRegionIsCutOffAndReplaced(t *testing.T) {
 	testtool.Long(t)
 	each(t, map[string]int{"small": 6, "large": 70}, func(t *testing.T, others int) {
@@ -252,7 +252,7 @@ func TestAnExactCopyOfADiskPassesForItsReturn(t *testing.T) {
 	}
 }
 
-// Inside the cut the first process has added up its shelf alone. That sum reaches the history before it has the other's rows.
+// Inside the cut the first process has added up its history shard alone. That sum reaches the history before it has the other's rows.
 func TestNoMinuteIsFinalWithoutTheSuccessorWhileACutHeals(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
@@ -277,7 +277,7 @@ func TestNoMinuteIsFinalWithoutTheSuccessorWhileACutHeals(t *testing.T) {
 	}
 }
 
-// The name passes between two machines at random, and the first process is cut off all the while, alone or with its rows' keepers.
+// The name passes between two machines at random, and the first process is cut off all the while, alone or with its rows' replicas.
 func TestACutOffProcessIsOwedThroughAnyChainOfSuccessors(t *testing.T) {
 	testtool.Long(t)
 	chains := map[string]uint64{}
@@ -415,7 +415,7 @@ func TestACutOffProcessIsOwedThoughItsSuccessorFirstRanForAMoment(t *testing.T) 
 	})
 }
 
-// No successor can tell whether its predecessor has ended, if that one's keepers have lost their rows too.
+// No successor can tell whether its predecessor has ended, if that one's replicas have lost their rows too.
 func TestProcessesWhoseRowsWereAllLostAreNamedOrWrittenOff(t *testing.T) {
 	each(t, map[string]bool{"lasting": false, "ephemeral": true}, func(t *testing.T, ephemeral bool) {
 		w, lost := startForgetting(t, inRegions(t, ordinary, 3, 3, 3), ephemeral, time.Minute), span(1, 9)

@@ -91,7 +91,7 @@ func TestForgettingAStoppedNodeLeavesItDeparted(t *testing.T) {
 	f.wantDeparted(15, span(0, 18), span(18, 20))
 }
 
-func TestKeepersDropTheCopiesOfAnEmptiedRegion(t *testing.T) {
+func TestReplicasDropTheCopiesOfAnEmptiedRegion(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	s := inRegions(t, scenario.Options{Seed: 1, Epoch: 2 * time.Minute}, 40, 20, 8, 1, 1, 1)

@@ -16,10 +16,10 @@ import (
 // The random schedules excuse a count that is too high if no node in reach has a region's names, or a process awaits a namesake.
 // They prove both from the nodes' own state.
 
-// copiesOn returns the copies of blocks that a node holds. No reply shows them.
+// copiesOn returns the copies of roster shards that a node holds. No reply shows them.
 func (f *fleet) copiesOn(m int) (copies reflect.Value) {
 	f.With(m, func(n *node.Node, _ clock.Time) {
-		copies = reflect.ValueOf(n).Elem().FieldByName("members").Elem().FieldByName("blocks")
+		copies = reflect.ValueOf(n).Elem().FieldByName("members").Elem().FieldByName("shards")
 	})
 	return copies
 }

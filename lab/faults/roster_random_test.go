@@ -364,7 +364,7 @@ func (f *truth) rest() {
 	f.wantWhole(f.judged+1, slices.DeleteFunc(span(0, len(f.on)), func(m int) bool { return !f.Running(m) }))
 }
 
-// One fleet in eight has over 64 nodes, so that only keepers hold another region's names.
+// One fleet in eight has over 64 nodes, so that only replicas hold another region's names.
 func TestExpectedIsNeverTooLowAndDoesNotStayTooHigh(t *testing.T) {
 	playSchedules(t, *schedules, func(t *testing.T, random *rand.Rand, i uint64) (*scenario.Scenario, []int) {
 		sizes := oneOf(random, []int{12}, []int{9, 4, 4}, []int{4, 3, 1, 1, 1, 1})

@@ -223,7 +223,7 @@ func TestASavedAnswerDoesNotGiveWayToAShorterOneOfItsEpoch(t *testing.T) {
 	})
 }
 
-func TestNodesThatAreBackAtDifferentTimesEndOnOneAnswerWithStripes(t *testing.T) {
+func TestNodesThatAreBackAtDifferentTimesEndOnOneAnswerWithSeriesShards(t *testing.T) {
 	t.Parallel()
 	const epoch = 6
 	f := startWith(t, inRegions(t, scenario.Options{Epochs: 20}, 5), sim.Options{Unfed: true, Unchecked: true})

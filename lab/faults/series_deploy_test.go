@@ -14,28 +14,28 @@ import (
 	"peerstat/lab/scenario"
 )
 
-func TestARootThatIsStoppingLeavesItsStripesToTheNext(t *testing.T) {
+func TestARootThatIsStoppingLeavesItsSeriesShardsToTheNext(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	l := startLabelled(t, lossy, 30, 20, 10)
 	const epoch = struck + 1
 	l.after(epoch, -time.Second)
-	root := l.rootsOf(epoch-1, engine.MaxStripes)[0]
+	root := l.rootsOf(epoch-1, engine.MaxSeriesShards)[0]
 	watchers := every(12, without(l.all, root))
 	l.watch(watchers)
 	l.after(epoch, 100*ms)
 	l.Stop(root)
 	l.wantSeen(epoch, watchers, l.all)
-	if slices.Contains(l.rootsOf(epoch, engine.MaxStripes), root) {
+	if slices.Contains(l.rootsOf(epoch, engine.MaxSeriesShards), root) {
 		t.Error("it has made a layer")
 	}
 }
 
 // By then it is too late for a recount.
-func TestAWatchThatBeginsAfterTheRootsDiedReadsFromTheHolders(t *testing.T) {
+func TestAWatchThatBeginsAfterTheRootsDiedReadsFromTheReplicas(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	l := startStriped(t, 1<<20, lossy, 10, 10, 10, 10, 10, 10)
+	l := startSharded(t, 1<<20, lossy, 10, 10, 10, 10, 10, 10)
 	for epoch := int64(struck); epoch < struck+9; epoch += 3 {
 		l.after(epoch, 5*time.Second)
 		root := l.rootsOf(epoch, 1)[0]
@@ -52,7 +52,7 @@ func TestAWatchThatBeginsAfterTheRootsDiedReadsFromTheHolders(t *testing.T) {
 // A recount of the same nodes may have other sketches, and streams leave out an answer that is marked as a repeat.
 func TestARecountThatComesWithTheDeadlineIsNoRepeat(t *testing.T) {
 	t.Parallel()
-	l := startStriped(t, 1<<20, scenario.Options{Loss: new(0.0)}, 10, 10)
+	l := startSharded(t, 1<<20, scenario.Options{Loss: new(0.0)}, 10, 10)
 	const epoch = struck + 1
 	l.after(epoch, -time.Second)
 	root := l.rootsOf(epoch-1, 1)[0]
@@ -72,7 +72,7 @@ func TestARecountThatComesWithTheDeadlineIsNoRepeat(t *testing.T) {
 	l.Stop(root)
 	// A goodbye starts no recount, but a reader that cannot get the figures does.
 	l.With(late, func(*node.Node, clock.Time) {
-		l.engines[late].(engine.Striper).Recount(l.Base()+epoch, engine.Stripe(0, 1))
+		l.engines[late].(engine.Sharder).Recount(l.Base()+epoch, engine.SeriesShard(0, 1))
 	})
 	for !recounted && l.Now() < l.Deadline(epoch) {
 		l.until(l.Now() + ms)
@@ -144,10 +144,10 @@ func TestWindowsOutliveADeployAndAScaleInOnBusyHosts(t *testing.T) {
 }
 
 // Its parent gives it up for silent, and the node sends nothing, since it has a total that counts it.
-func TestAWatcherThatWasDeafToAStripesRevisionHasItBeforeTheNextClose(t *testing.T) {
+func TestAWatcherThatWasDeafToASeriesShardsRevisionHasItBeforeTheNextClose(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	l := startStriped(t, 1<<20, ordinary, 20, 20, 20, 20)
+	l := startSharded(t, 1<<20, ordinary, 20, 20, 20, 20)
 	const epoch = struck + 1
 	l.after(epoch, -time.Second)
 	root := l.rootsOf(epoch-1, 1)[0]
@@ -167,11 +167,11 @@ func TestAWatcherThatWasDeafToAStripesRevisionHasItBeforeTheNextClose(t *testing
 	}
 }
 
-// A stripe has one parent, and a node whose timers are late is slow to give one up. With short epochs that takes until the freeze.
-func TestAStripeLacksNobodyAfterAParentStoppedOnALateHost(t *testing.T) {
+// A series shard has one parent, and a node whose timers are late is slow to give one up. With short epochs that takes until the freeze.
+func TestASeriesShardLacksNobodyAfterAParentStoppedOnALateHost(t *testing.T) {
 	testtool.Long(t)
 	seeds(t, 10, func(seed uint64) {
-		l := startStriped(t, 1<<20, scenario.Options{Seed: seed, Epoch: time.Second, Warmup: 5, Loss: new(0.0)}, 5)
+		l := startSharded(t, 1<<20, scenario.Options{Seed: seed, Epoch: time.Second, Warmup: 5, Loss: new(0.0)}, 5)
 		const epoch = 8
 		l.after(epoch, -350*ms)
 		root := l.rootsOf(epoch-2, 1)[0]
@@ -192,9 +192,9 @@ func TestAStripeLacksNobodyAfterAParentStoppedOnALateHost(t *testing.T) {
 	})
 }
 
-func TestAStripeIsReadByRegionThoughItsRootWasStrained(t *testing.T) {
+func TestASeriesShardIsReadByRegionThoughItsRootWasStrained(t *testing.T) {
 	t.Parallel()
-	l := startStriped(t, 1<<20, scenario.Options{Loss: new(0.0)}, 6, 6, 6, 6, 6, 6, 6, 6)
+	l := startSharded(t, 1<<20, scenario.Options{Loss: new(0.0)}, 6, 6, 6, 6, 6, 6, 6, 6)
 	const epoch = struck + 1
 	l.after(epoch, -2*time.Second)
 	root := l.rootsOf(epoch-1, 1)[0]
@@ -218,7 +218,7 @@ func TestAStripeIsReadByRegionThoughItsRootWasStrained(t *testing.T) {
 // The layers are fetched side by side, and the first must not pass for the whole when it comes first.
 func TestAFirstReadWaitsForTheRevisionsThatItKnowsOf(t *testing.T) {
 	t.Parallel()
-	l := startStriped(t, 1<<20, scenario.Options{Day: scenario.Lossy}, 10, 10, 10, 10)
+	l := startSharded(t, 1<<20, scenario.Options{Day: scenario.Lossy}, 10, 10, 10, 10)
 	l.after(struck, -100*ms)
 	late := without(l.all, l.rootsOf(struck-1, 1)...)[25]
 	l.Pause(late)
@@ -228,12 +228,12 @@ func TestAFirstReadWaitsForTheRevisionsThatItKnowsOf(t *testing.T) {
 	l.wantRead(struck, l.all, l.all)
 }
 
-// latecomerAfterItsMaker restarts a stripe's maker soon after a close, while another node is paused for 0.3 to 0.5 epochs.
-// The next root learns only from the headline's revision, which it may itself make late, that the stripe lacks a node.
+// latecomerAfterItsMaker restarts a series shard's maker soon after a close, while another node is paused for 0.3 to 0.5 epochs.
+// The next root learns only from the headline's revision, which it may itself make late, that the shard lacks a node.
 func latecomerAfterItsMaker(length time.Duration) func(t *testing.T, seed uint64) {
 	return func(t *testing.T, seed uint64) {
 		const epoch = 5
-		l := startStriped(t, 1<<20, scenario.Options{Seed: seed, Epoch: length, Warmup: 3, Loss: new(0.0)}, 6)
+		l := startSharded(t, 1<<20, scenario.Options{Seed: seed, Epoch: length, Warmup: 3, Loss: new(0.0)}, 6)
 		l.after(epoch, -length/5)
 		root := l.rootsOf(epoch-1, 1)[0]
 		late, stop := without(l.all, root)[seed%5], l.Close(epoch)+length/10
@@ -251,14 +251,14 @@ func latecomerAfterItsMaker(length time.Duration) func(t *testing.T, seed uint64
 	}
 }
 
-func TestAStripeCountsALatecomerThoughItsMakerHasStopped(t *testing.T) {
+func TestASeriesShardCountsALatecomerThoughItsMakerHasStopped(t *testing.T) {
 	testtool.Long(t)
 	each(t, map[string]time.Duration{"5 s": 5 * time.Second, "10 s": 10 * time.Second}, func(t *testing.T, length time.Duration) {
 		untilOneFails(20, latecomerAfterItsMaker(length))(t)
 	})
 }
 
-func TestAStripeOfAShortEpochAlwaysCountsALatecomer(t *testing.T) {
+func TestASeriesShardOfAShortEpochAlwaysCountsALatecomer(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	untilOneFails(500, latecomerAfterItsMaker(3*time.Second))(t)

@@ -9,9 +9,9 @@ import (
 )
 
 // The root crashes once its total is out, and before it has made rows of that.
-func TestAStripeWhoseRootCrashedOutlastsARestartOfTheFleet(t *testing.T) {
+func TestASeriesShardWhoseRootCrashedOutlastsARestartOfTheFleet(t *testing.T) {
 	t.Parallel()
-	l := startStriped(t, 1<<20, scenario.Options{Loss: new(0.0)}, 3, 2, 2)
+	l := startSharded(t, 1<<20, scenario.Options{Loss: new(0.0)}, 3, 2, 2)
 	const epoch = struck + 1
 	l.after(epoch, 1500*ms)
 	root := l.rootsOf(epoch, 1)[0]

@@ -10,8 +10,8 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// layouts are the ways in which the series of a labelled fleet may travel, as the bytes of a stripe.
-var layouts = map[string]int{"in the headline": 0, "in one stripe": 1 << 20, "in many stripes": smallStripes}
+// layouts are the ways in which the series of a labelled fleet may travel, as the bytes of a series shard.
+var layouts = map[string]int{"in the headline": 0, "in one series shard": 1 << 20, "in many series shards": smallSeriesShards}
 
 // wantEachEpoch has the watchers end each of some epochs on every machine's series, and then has others read them.
 func (l *labelled) wantEachEpoch(first, last int64, watchers, readers []int) {
@@ -29,8 +29,8 @@ func TestSeriesAreWholeWhenEveryLinkIsSlow(t *testing.T) {
 	testtool.Long(t)
 	links := map[string]scenario.LinkFault{"jitter": {Jitter: 250 * ms}, "a steady delay": {Delay: 500 * ms}}
 	each(t, links, func(t *testing.T, link scenario.LinkFault) {
-		within(t, layouts, func(t *testing.T, stripeBytes int) {
-			l := startStriped(t, stripeBytes, lossy, 10, 10, 10, 10, 10, 10)
+		within(t, layouts, func(t *testing.T, shardBytes int) {
+			l := startSharded(t, shardBytes, lossy, 10, 10, 10, 10, 10, 10)
 			link := link
 			link.From, link.To = scenario.Everyone(), scenario.Everyone()
 			l.after(2, 0)
@@ -42,8 +42,8 @@ func TestSeriesAreWholeWhenEveryLinkIsSlow(t *testing.T) {
 
 func TestSeriesCrossASlowChainOfNodes(t *testing.T) {
 	testtool.Long(t)
-	each(t, layouts, func(t *testing.T, stripeBytes int) {
-		l := startStriped(t, stripeBytes, scenario.Options{Loss: new(0.0)}, 7)
+	each(t, layouts, func(t *testing.T, shardBytes int) {
+		l := startSharded(t, shardBytes, scenario.Options{Loss: new(0.0)}, 7)
 		l.after(2, 0)
 		for _, fault := range scenario.Tail(scenario.Span{}, scenario.SlowLink, 0, 1, 2, 3, 4, 5) {
 			l.Impair(fault)
@@ -52,7 +52,7 @@ func TestSeriesCrossASlowChainOfNodes(t *testing.T) {
 	})
 }
 
-func TestSeriesOutliveAStripesRootThatDiesJustAfterTheClose(t *testing.T) {
+func TestSeriesOutliveASeriesShardsRootThatDiesJustAfterTheClose(t *testing.T) {
 	testtool.Long(t)
 	moments := map[string]time.Duration{}
 	for _, at := range []time.Duration{50 * ms, 250 * ms, 450 * ms, 650 * ms, 850 * ms, 1200 * ms} {
@@ -63,7 +63,7 @@ func TestSeriesOutliveAStripesRootThatDiesJustAfterTheClose(t *testing.T) {
 		const epoch = struck + 1
 		l.after(epoch, -time.Second)
 		// The tree lasts, so the last epoch shows who the root is.
-		root := l.rootsOf(epoch-1, engine.MaxStripes)[0]
+		root := l.rootsOf(epoch-1, engine.MaxSeriesShards)[0]
 		alive := without(l.all, root)
 		watchers := every(12, alive)
 		l.watch(watchers)
@@ -107,7 +107,7 @@ func TestSeriesOutliveAScaleInByHalfAfterTheClose(t *testing.T) {
 
 func TestFewSeriesLeaveANodeWithItsHeadline(t *testing.T) {
 	t.Parallel()
-	l := startStriped(t, 0, ordinary, 30, 20, 10)
+	l := startSharded(t, 0, ordinary, 30, 20, 10)
 	l.after(struck, 150*ms)
 	dead := every(3, l.all)
 	for _, m := range dead {
@@ -117,8 +117,8 @@ func TestFewSeriesLeaveANodeWithItsHeadline(t *testing.T) {
 	l.wantRead(struck, every(10, without(l.all, dead...)), l.all)
 }
 
-// A strained node's stripes leave after its headline, so they lack a node that dies between the two, and must say so.
-func TestStripesCountExactlyTheNodesThatOutliveTheirHeadline(t *testing.T) {
+// A strained node's series shards leave after its headline, so they lack a node that dies between the two, and must say so.
+func TestSeriesShardsCountExactlyTheNodesThatOutliveTheirHeadline(t *testing.T) {
 	t.Parallel()
 	l := startLabelled(t, ordinary, 30, 20, 10)
 	const epoch = struck + 1
@@ -131,7 +131,7 @@ func TestEveryNodeOfASlowChainReadsPastSeries(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	for seed := range uint64(12) {
-		l := startStriped(t, layouts["in many stripes"], scenario.Options{Seed: seed, Loss: new(0.0)}, 7)
+		l := startSharded(t, layouts["in many series shards"], scenario.Options{Seed: seed, Loss: new(0.0)}, 7)
 		l.after(2, 0)
 		for _, fault := range scenario.Tail(scenario.Span{}, scenario.SlowLink, 0, 1, 2, 3, 4, 5) {
 			l.Impair(fault)

@@ -10,9 +10,9 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// overSlowLinks returns a striped fleet's traffic in a calm epoch, and in those after all its links have turned slow.
+// overSlowLinks returns a sharded fleet's traffic in a calm epoch, and in those after all its links have turned slow.
 func overSlowLinks(t *testing.T, epochs int64) (calm check.Traffic, slow []check.Traffic) {
-	l := startStriped(t, smallStripes, lossy, 16, 9, 5)
+	l := startSharded(t, smallSeriesShards, lossy, 16, 9, 5)
 	l.after(4, -time.Second)
 	l.slowAll(scenario.LinkFault{Delay: scenario.SlowLink})
 	l.after(4+epochs, 0)
@@ -20,8 +20,8 @@ func overSlowLinks(t *testing.T, epochs int64) (calm check.Traffic, slow []check
 	return traffic[4], traffic[5 : 5+epochs]
 }
 
-// Where every link is slow, no way round the tree is quicker. So stripes have no cause to send their parts over each bridge.
-func TestStripesFloodNothingWhereAllLinksAreSlow(t *testing.T) {
+// Where every link is slow, no way round the tree is quicker. So series shards have no cause to send their parts over each bridge.
+func TestSeriesShardsFloodNothingWhereAllLinksAreSlow(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	calm, slow := overSlowLinks(t, 4)
@@ -33,7 +33,7 @@ func TestStripesFloodNothingWhereAllLinksAreSlow(t *testing.T) {
 }
 
 // Trouble may change whom a node sends to, but hardly how much.
-func TestManyStripesRaiseNoStormWhenTheTreeFails(t *testing.T) {
+func TestManySeriesShardsRaiseNoStormWhenTheTreeFails(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "Links that all turn slow take many times the datagrams", `datagrams over slow links`, func(t *testing.T) {

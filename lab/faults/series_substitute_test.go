@@ -10,10 +10,10 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// The reader ends on the stripe's first total. The others end on a recount, of which that total is no layer.
+// The reader ends on the series shard's first total. The others end on a recount, of which that total is no layer.
 func TestAWindowHasAnEpochWhoseRecountItsReaderMissed(t *testing.T) {
 	t.Parallel()
-	l := startStriped(t, 1<<20, scenario.Options{Loss: new(0.0)}, 10, 10)
+	l := startSharded(t, 1<<20, scenario.Options{Loss: new(0.0)}, 10, 10)
 	const epoch = struck + 1
 	l.after(epoch, -time.Second)
 	root := l.rootsOf(epoch-1, 1)[0]
@@ -26,13 +26,13 @@ func TestAWindowHasAnEpochWhoseRecountItsReaderMissed(t *testing.T) {
 	l.after(epoch, 3*time.Second)
 	l.Kill(root)
 	l.With(late, func(*node.Node, clock.Time) {
-		l.engines[late].(engine.Striper).Recount(l.Base()+epoch, engine.Stripe(0, 1))
+		l.engines[late].(engine.Sharder).Recount(l.Base()+epoch, engine.SeriesShard(0, 1))
 	})
 	l.until(l.Deadline(epoch) + 100*ms)
 	heal()
 	l.after(epoch+4, 5*time.Second)
 	got := l.ask(reader, node.Ask{Epoch: new(l.Base() + epoch), Window: l.Length, Live: true})
-	if w := got.Window; w.MissingEpochs > 0 || !w.StripesDiffer || got.Final {
+	if w := got.Window; w.MissingEpochs > 0 || !w.SeriesShardsDiffer || got.Final {
 		t.Errorf("the window is %+v, and final: %v", w, got.Final)
 	}
 	if !wholeOver(got, without(l.all, late), without(l.all, root, reader)) {

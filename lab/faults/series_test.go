@@ -21,9 +21,9 @@ import (
 const (
 	// Each node writes labelledMetrics counters and one distribution, each with labelledValues series.
 	labelledMetrics, labelledValues = 8, 20
-	// smallStripes splits that into several stripes, from struck onwards at the latest.
-	smallStripes = 512
-	struck       = 3
+	// smallSeriesShards splits that into several series shards, from struck onwards at the latest.
+	smallSeriesShards = 512
+	struck            = 3
 )
 
 // labelled is a fleet whose nodes write labelled series. The checker knows only a scenario's own
@@ -35,7 +35,7 @@ type labelled struct {
 	// suffix ends every route.
 	suffix string
 	fed    int64
-	// makers are the machines that have made a layer, by epoch and stripe.
+	// makers are the machines that have made a layer, by epoch and series shard.
 	makers map[int64]map[engine.Lane][]int
 	// made is the bytes of those layers, by epoch.
 	made map[int64]int
@@ -50,20 +50,20 @@ type sighting struct {
 	at time.Duration
 }
 
-// startLabelled returns a fleet whose series travel in stripes.
+// startLabelled returns a fleet whose series travel in series shards.
 func startLabelled(t *testing.T, o scenario.Options, sizes ...int) *labelled {
-	return startStriped(t, smallStripes, o, sizes...)
+	return startSharded(t, smallSeriesShards, o, sizes...)
 }
 
-// startStriped is startLabelled with stripes of any size. With 0, the agent's own, the series fit the headline.
-func startStriped(t *testing.T, stripeBytes int, o scenario.Options, sizes ...int) *labelled {
-	return startLabelledIn(t, stripeBytes, inRegions(t, o, sizes...))
+// startSharded is startLabelled with series shards of any size. With 0, the agent's own, the series fit the headline.
+func startSharded(t *testing.T, shardBytes int, o scenario.Options, sizes ...int) *labelled {
+	return startLabelledIn(t, shardBytes, inRegions(t, o, sizes...))
 }
 
-func startLabelledIn(t *testing.T, stripeBytes int, s *scenario.Scenario) *labelled {
+func startLabelledIn(t *testing.T, shardBytes int, s *scenario.Scenario) *labelled {
 	l := &labelled{made: map[int64]int{}, makers: map[int64]map[engine.Lane][]int{}, seen: map[int][]sighting{}, hosts: map[int]*engine.Host{}, engines: map[int]engine.Engine{}}
 	l.fleet = startWith(t, s, sim.Options{Unfed: true, Configure: func(machine int, cfg *node.Config) {
-		cfg.StripeBytes = stripeBytes
+		cfg.SeriesShardBytes = shardBytes
 		cfg.Engine = func(h *engine.Host) engine.Engine {
 			l.hosts[machine] = h
 			layered := h.Layered
@@ -83,7 +83,7 @@ func startLabelledIn(t *testing.T, stripeBytes int, s *scenario.Scenario) *label
 	return l
 }
 
-// rootsOf returns the machines that have made a layer of an epoch's first n stripes.
+// rootsOf returns the machines that have made a layer of an epoch's first n series shards.
 func (l *labelled) rootsOf(epoch int64, n int) (roots []int) {
 	lanes := slices.Sorted(maps.Keys(l.makers[epoch]))
 	for _, lane := range lanes[:min(n, len(lanes))] {
@@ -246,7 +246,7 @@ func every(n int, machines []int) (some []int) {
 	return some
 }
 
-func TestStripesFollowTheDataAndOnlyReadersGetFigures(t *testing.T) {
+func TestSeriesShardsFollowTheDataAndOnlyReadersGetFigures(t *testing.T) {
 	t.Parallel()
 	l := startLabelled(t, lossy, 20, 12, 8)
 	l.plain = true
@@ -257,19 +257,19 @@ func TestStripesFollowTheDataAndOnlyReadersGetFigures(t *testing.T) {
 	l.wantRead(5, []int{25}, l.all, "hits3")
 	l.plain = true
 	l.after(9, 3*time.Second)
-	var stripes []int
+	var shards []int
 	for epoch := int64(2); epoch <= 9; epoch++ {
-		stripes = append(stripes, len(l.makers[epoch]))
+		shards = append(shards, len(l.makers[epoch]))
 	}
-	if several := stripes[2]; several < 4 || !slices.Equal(stripes, []int{0, 1, several, several, several, 1, 0, 0}) {
-		t.Errorf("epochs 2 to 9 had %v stripes", stripes)
+	if several := shards[2]; several < 4 || !slices.Equal(shards, []int{0, 1, several, several, several, 1, 0, 0}) {
+		t.Errorf("epochs 2 to 9 had %v series shards", shards)
 	}
 	if wait := l.wantSeen(4, []int{1}, l.all); wait > time.Second {
 		t.Errorf("the headline's watcher waited %v", wait)
 	}
-	// Three holders fetch each layer for history. Headers, doubling and retries make a copy cost about twice its size.
-	const holders, mostPerCopy = 3, 2.5
-	if sent := l.Record().Traffic[5].Kinds["layer"]; float64(sent) > holders*mostPerCopy*float64(l.made[4]) {
+	// Three replicas fetch each layer for history. Headers, doubling and retries make a copy cost about twice its size.
+	const replicas, mostPerCopy = 3, 2.5
+	if sent := l.Record().Traffic[5].Kinds["layer"]; float64(sent) > replicas*mostPerCopy*float64(l.made[4]) {
 		t.Errorf("%d bytes of figures were sent while nobody read any, and the roots made %d", sent, l.made[4])
 	}
 }
@@ -284,7 +284,7 @@ func TestEveryNodeReadsEverything(t *testing.T) {
 	}
 }
 
-func TestAReadOfTheLatestDoesNotWaitForTheNewestStripes(t *testing.T) {
+func TestAReadOfTheLatestDoesNotWaitForTheNewestSeriesShards(t *testing.T) {
 	t.Parallel()
 	l := startLabelled(t, scenario.Options{}, 10, 10)
 	l.after(struck, 290*ms)
@@ -302,11 +302,11 @@ func TestSeriesAreReadThoughTheirRootsDied(t *testing.T) {
 	each(t, map[string]time.Duration{"at once": 1500 * ms, "later": 4 * time.Second}, func(t *testing.T, at time.Duration) {
 		l := startLabelled(t, lossy, 60, 50, 40, 30)
 		l.after(struck, at)
-		roots := l.rootsOf(struck, engine.MaxStripes)
+		roots := l.rootsOf(struck, engine.MaxSeriesShards)
 		for _, m := range roots {
 			l.Kill(m)
 		}
-		// Either the dead nodes' readings are still held, or the stripe is counted afresh without them.
+		// Either the dead nodes' readings are still held, or the series shard is counted afresh without them.
 		alive := without(l.all, roots...)
 		for i, r := range l.read(struck, every(20, alive)) {
 			if r.Total == nil {
@@ -328,7 +328,7 @@ func TestReadersGetTheirSeriesThoughOtherReadersDie(t *testing.T) {
 		l.after(2, 0)
 		l.watch(l.all)
 		l.after(struck, at)
-		dead := without(every(5, l.all), l.rootsOf(struck, engine.MaxStripes)...)
+		dead := without(every(5, l.all), l.rootsOf(struck, engine.MaxSeriesShards)...)
 		for _, m := range dead {
 			l.Kill(m)
 		}
@@ -359,7 +359,7 @@ func TestASideThatIsCutOffFromTheRootsAfterTheTotalStillReads(t *testing.T) {
 	t.Parallel()
 	l := startLabelled(t, lossy, 40, 40, 40, 40, 6)
 	l.after(struck, 2*time.Second)
-	minor := without(span(160, 166), l.rootsOf(struck, engine.MaxStripes)...)
+	minor := without(span(160, 166), l.rootsOf(struck, engine.MaxSeriesShards)...)
 	l.Cut(scenario.Nodes(minor...))
 	var got []node.Result
 	for _, m := range minor {

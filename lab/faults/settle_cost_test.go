@@ -25,7 +25,7 @@ func calmDayTakes(t *testing.T, nodes int, ceiling float64) {
 	}
 }
 
-// In a small fleet each node is a keeper of nearly every shelf.
+// In a small fleet each node is a replica of nearly every history shard.
 func TestSettlementAddsLittleOnACalmDay(t *testing.T) {
 	testtool.Long(t)
 	each(t, map[string][2]int{"10 nodes": {10, 1400}, "100 nodes": {100, 1120}, "1,000 nodes": {1000, 1000}}, func(t *testing.T, c [2]int) {

@@ -23,8 +23,8 @@ func (f *fleet) hold(machines []int, until time.Duration) {
 	}
 }
 
-// Keepers crash for good while every node's timers are late, and stay so. A cut leaves writes that only settlement can bring together.
-func TestBusyHostsSettleWithoutKeepersThatHaveGone(t *testing.T) {
+// Replicas crash for good while every node's timers are late, and stay so. A cut leaves writes that only settlement can bring together.
+func TestBusyHostsSettleWithoutReplicasThatHaveGone(t *testing.T) {
 	type busy struct {
 		gone []int
 		// Every answer is late by lateBy.

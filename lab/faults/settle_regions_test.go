@@ -13,7 +13,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-// Such a read asks nearly every node for some shelf, while all their timers are late.
+// Such a read asks nearly every node for some history shard, while all their timers are late.
 func TestABusyNodeReadsAMinuteOfSeventyRegions(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()

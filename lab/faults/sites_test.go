@@ -228,7 +228,7 @@ func TestLabelledMetricsOfManySitesAddUpByRegion(t *testing.T) {
 	}
 	f.wantWhole(5, f.all)
 	r := f.ask(200, node.Ask{Epoch: new(f.Base() + 5), ByRegion: true})
-	if f.wantEveryRegion(r, f.all, 1); r.Total.Stripes == 0 {
+	if f.wantEveryRegion(r, f.all, 1); r.Total.SeriesShards == 0 {
 		t.Fatal("the series travel in the headline")
 	}
 	for _, region := range r.Regions {

@@ -39,7 +39,7 @@ func TestHardShapes(t *testing.T) {
 	}, func(t *testing.T, seed uint64) { play(t, scenario.Shaped(seed)) })
 }
 
-// The headline is whole by then, so it has no reason to look for the links that the stripes need.
+// The headline is whole by then, so it has no reason to look for the links that the series shards need.
 func TestSeriesCrossAShapeThatFormsAfterTheHeadline(t *testing.T) {
 	testtool.Long(t)
 	shapes := map[string][]scenario.LinkFault{

@@ -12,7 +12,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-// stopsAfterAClose stops a quarter of a small fleet, which has just stalled, while an epoch's breakdown is on its way to its holders.
+// stopsAfterAClose stops a quarter of a small fleet, which has just stalled, while an epoch's breakdown is on its way to its replicas.
 func stopsAfterAClose(t *testing.T, seed uint64) {
 	const epoch = 4
 	f := startWith(t, inRegions(t, scenario.Options{Seed: seed, Day: scenario.Ordinary}, 4, 4, 4), sim.Options{Unfed: true})

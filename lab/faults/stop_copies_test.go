@@ -14,7 +14,7 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// Half of a region is replaced, and takes most keepers of its rows along. Ten seconds later the fleet must be able to lose any other node.
+// Half of a region is replaced, and takes most replicas of its rows along. Ten seconds later the fleet must be able to lose any other node.
 func TestTheRowsOfAScaleInOutlastOneMoreLoss(t *testing.T) {
 	each(t, map[string]bool{"calm hosts": false, "strained hosts": true}, func(t *testing.T, strained bool) {
 		inFleets(t, 6, func(t *testing.T, o scenario.Options) {
@@ -59,7 +59,7 @@ func TestTheRowsOfAScaleInOutlastOneMoreLoss(t *testing.T) {
 
 // Strained nodes stop one just after another, so one may take a last row, pass it on and then go too.
 // The node that is left with the only copy must not wait for the minute's end.
-func TestAStoppedNodesLastRowIsCopiedAgainWhenItsTakerStops(t *testing.T) {
+func TestAStoppedNodesLastRowIsCopiedAgainWhenItsHandOverTargetStops(t *testing.T) {
 	inFleets(t, 16, func(t *testing.T, o scenario.Options) {
 		o.Loss = new(0.1)
 		dice := rand.New(rand.NewPCG(o.Seed, 4))
@@ -116,7 +116,7 @@ func (w *writers) lastRowOf(m int) (key settle.Key, weight uint64) {
 }
 
 // The writes are lost with their last copy. The minute must then write the node off, as it would one that had vanished.
-func TestAMinuteTurnsFinalThoughAStopsTakersVanish(t *testing.T) {
+func TestAMinuteTurnsFinalThoughAStopsHandOverTargetsVanish(t *testing.T) {
 	testtool.Long(t)
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 		going := 6 + int(o.Seed)
@@ -128,17 +128,17 @@ func TestAMinuteTurnsFinalThoughAStopsTakersVanish(t *testing.T) {
 		for w.Running(going) {
 			w.until(w.Now() + 10*ms)
 		}
-		var takers []int
+		var targets []int
 		for range 100 { // Some copies are still on their way.
 			for _, m := range w.holdersOf(w.lastRowOf(going)) {
 				w.Kill(m)
-				takers = append(takers, m)
+				targets = append(targets, m)
 			}
 			w.until(w.Now() + 10*ms)
 		}
 		w.writeFor(5 * time.Minute)
-		if r, _ := w.read(end, time.Minute); !r.Final || r.Window.WrittenOff != len(takers)+1 {
-			t.Errorf("%d takers have vanished, and the minute is %+v", len(takers), r.Window)
+		if r, _ := w.read(end, time.Minute); !r.Final || r.Window.WrittenOff != len(targets)+1 {
+			t.Errorf("%d hand-over targets have vanished, and the minute is %+v", len(targets), r.Window)
 		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-// A busy node leaves the sums of the last two minutes to the keepers below, and one of those minutes grows older than that during the stop.
+// A busy node leaves the sums of the last two minutes to the replicas below, and one of those minutes grows older than that during the stop.
 func TestTwoNodesThatStopAsAMinuteTurnsReportNoLoss(t *testing.T) {
 	seeds(t, 4, func(seed uint64) {
 		random, disks := rand.New(rand.NewPCG(seed, 1)), make([]settle.Memory, 12)

@@ -96,7 +96,7 @@ func (l *labelled) unreadable(machine int, first, last int64) map[int64]string {
 func afterCleanExits(t *testing.T, o scenario.Options, last int64) (l *labelled, readers []int) {
 	dice := rand.New(rand.NewPCG(o.Seed+*seed, 2))
 	sizes := [][]int{{8}, {4, 4, 4}, {10, 3, 1, 1}, {6, 5, 4, 3, 2, 2, 1, 1}, {20, 10}}[dice.IntN(5)]
-	l = startStriped(t, []int{1 << 20, 4 * smallStripes}[dice.IntN(2)], o, sizes...)
+	l = startSharded(t, []int{1 << 20, 4 * smallSeriesShards}[dice.IntN(2)], o, sizes...)
 	l.perform(l.cleanExits(dice, last))
 	l.after(last+3, 6*time.Second)
 	running := slices.DeleteFunc(slices.Clone(l.all), func(m int) bool { return !l.Running(m) })
@@ -120,7 +120,7 @@ func TestNoRecordIsLostToCleanExits(t *testing.T) {
 func TestStrainedStopsWaitForTheLastCopiesOfTheirRecords(t *testing.T) {
 	testtool.Long(t)
 	inFleets(t, 6, func(t *testing.T, o scenario.Options) {
-		startStriped(t, 4*smallStripes, o, 6, 3, 3).wantRecordsAfterStalledStops(3, 30)
+		startSharded(t, 4*smallSeriesShards, o, 6, 3, 3).wantRecordsAfterStalledStops(3, 30)
 	})
 }
 
@@ -129,7 +129,7 @@ func TestStrainedStopsWaitForTheLastCopiesOfLargeBreakdowns(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "A stop on an overloaded host can lose a large breakdown of one epoch", "it cannot read", untilOneFails(6, func(t *testing.T, seed uint64) {
 		const first, last = 4, 8
-		l := startStriped(t, 1<<20, scenario.Options{Day: scenario.Lossy, Seed: seed}, 2, 2, 2, 2, 2, 2)
+		l := startSharded(t, 1<<20, scenario.Options{Day: scenario.Lossy, Seed: seed}, 2, 2, 2, 2, 2, 2)
 		for epoch := int64(first); epoch <= last; epoch++ {
 			l.after(epoch, -time.Second)
 			for _, m := range every(2, l.all) {

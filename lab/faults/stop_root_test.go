@@ -11,8 +11,8 @@ import (
 	"peerstat/lab/sim"
 )
 
-// The stripe's root makes its total after it was told to stop, and the stripe's holders are stopping too.
-func TestAStripeThatIsMadeDuringAStopOutlivesItsRoot(t *testing.T) {
+// The series shard's root makes its total after it was told to stop, and the shard's replicas are stopping too.
+func TestASeriesShardThatIsMadeDuringAStopOutlivesItsRoot(t *testing.T) {
 	t.Parallel()
 	const routes = 600
 	for seed := range uint64(8) {
@@ -29,7 +29,7 @@ func TestAStripeThatIsMadeDuringAStopOutlivesItsRoot(t *testing.T) {
 }
 
 // Nobody reads in time to find that the figures went with the root, whose next process answers for it.
-func TestAnUnreadStripeOutlivesARootThatCrashesAndIsBackAtOnce(t *testing.T) {
+func TestAnUnreadSeriesShardOutlivesARootThatCrashesAndIsBackAtOnce(t *testing.T) {
 	testtool.Long(t)
 	downs := map[string]time.Duration{"at once": 0, "after 300 ms": 300 * ms, "after 2 s": 2 * time.Second}
 	each(t, downs, func(t *testing.T, down time.Duration) {
@@ -56,7 +56,7 @@ func TestAnUnreadStripeOutlivesARootThatCrashesAndIsBackAtOnce(t *testing.T) {
 }
 
 // Every node has the revised outline, and none the new layer. The root's silence is sure only after the usual time for a recount.
-func TestAnUnreadStripeOutlivesARootThatDiesWithALateRevision(t *testing.T) {
+func TestAnUnreadSeriesShardOutlivesARootThatDiesWithALateRevision(t *testing.T) {
 	testtool.Long(t)
 	each(t, map[string]time.Duration{"at 4.6 s": 4600 * ms, "at 5 s": 5 * time.Second}, func(t *testing.T, back time.Duration) {
 		const epoch = struck + 1

@@ -59,8 +59,8 @@ func TestAScaleInOnBusyHostsKeepsTheClosedEpoch(t *testing.T) {
 	})
 }
 
-// In these fleets every node that some region's head knew in the stripe's best region has stopped.
-func TestAScaleInOnBusyHostsDoesNotSplitAStripe(t *testing.T) {
+// In these fleets every node that some region's head knew in the series shard's best region has stopped.
+func TestAScaleInOnBusyHostsDoesNotSplitASeriesShard(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	for _, seed := range []uint64{279, 282, 303} {
@@ -72,7 +72,7 @@ func TestAScaleInOnBusyHostsDoesNotSplitAStripe(t *testing.T) {
 			}
 		}
 		if len(counts) != 1 {
-			t.Errorf("fleet %d: the watchers end on stripes of so many nodes: %v", seed, counts)
+			t.Errorf("fleet %d: the watchers end on series shards of so many nodes: %v", seed, counts)
 		}
 	}
 }
@@ -91,7 +91,7 @@ func TestAScaleInOnBusyHostsLetsTheRootFinish(t *testing.T) {
 	}
 }
 
-// In these fleets the best nodes of a stripe had all stopped, a goodbye was lost, or a stripe had two roots.
+// In these fleets the best nodes of a series shard had all stopped, a goodbye was lost, or a shard had two roots.
 func TestAScaleInOnBusyHostsFindsNewParentsInTime(t *testing.T) {
 	testtool.Long(t)
 	each(t, map[string]uint64{"324": 324, "219": 219, "223": 223, "321": 321, "211": 211, "247": 247, "283": 283}, keepsBusyEpoch)

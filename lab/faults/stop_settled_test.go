@@ -105,7 +105,7 @@ func TestAScaleInOnBusyHostsSettles(t *testing.T) {
 	})
 }
 
-// The headline may count a node whose stripes never left it.
+// The headline may count a node whose series shards never left it.
 func TestACrashJustAfterACloseSettles(t *testing.T) {
 	testtool.Long(t)
 	each(t, map[string]bool{"calm hosts": false, "strained hosts": true}, func(t *testing.T, strained bool) {
@@ -133,7 +133,7 @@ func TestTheWritesOfAProcessThatIsCutOffAndOfItsReplacementSettle(t *testing.T) 
 }
 
 // The other node is out of reach for longer than an ordinary stop takes, and the disk of the one that stops is never seen again.
-func TestAStopWaitsForATakerThatIsSoonBack(t *testing.T) {
+func TestAStopWaitsForAHandOverTargetThatIsSoonBack(t *testing.T) {
 	each(t, map[string]func(*fleet) (back func()){
 		"it is cut off": func(f *fleet) func() { return f.Cut(scenario.Nodes(1)) },
 		"it has crashed, and lost its disk": func(f *fleet) func() {

@@ -15,7 +15,7 @@ func TestAStopThatStallsOffersItsRecordsAgainToItsOnlyPeer(t *testing.T) {
 		const old, heir, last = 0, 1, 8
 		s := inRegions(t, ordinary, 2)
 		s.Nodes[heir].Spare, s.Seeds = true, []int{old}
-		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, c *node.Config) { c.StripeBytes = 4000 }})
+		f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, c *node.Config) { c.SeriesShardBytes = 4000 }})
 		for epoch := int64(2); epoch <= last; epoch++ {
 			f.until(f.midway(epoch))
 			f.writeRoutes(old, 20)

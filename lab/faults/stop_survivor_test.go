@@ -40,7 +40,7 @@ func TestNodesThatStopInACutFindALoneSurvivor(t *testing.T) {
 	})
 }
 
-// Of 168 nodes all but one stop, in two waves and at 10% loss. The last are referred to the survivor when their retries have used up their allowance.
+// Of 168 nodes all but one stop, in two waves and at 10% loss. The last are referred to the survivor when their retries have used up their datagram rate limit.
 func TestAStopIsNotKeptFromItsOnlyHeirByThoseThatHaveGone(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()

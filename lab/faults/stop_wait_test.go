@@ -125,9 +125,9 @@ func TestAFleetThatStopsNodeByNodeWaitsForNobody(t *testing.T) {
 	}
 }
 
-// The closed epoch's total goes with the processes, and its stripes too.
+// The closed epoch's total goes with the processes, and its series shards too.
 func TestTheClosedEpochOutlivesARestartOfTheWholeFleet(t *testing.T) {
-	each(t, map[string]int{"in the headline": 2, "in stripes": 600}, func(t *testing.T, routes int) {
+	each(t, map[string]int{"in the headline": 2, "in series shards": 600}, func(t *testing.T, routes int) {
 		within(t, map[string]time.Duration{"together": 0, "one by one": 100 * ms}, func(t *testing.T, gap time.Duration) {
 			f := unfed(t, 3, 3, 3)
 			f.until(f.midway(4))

@@ -121,7 +121,7 @@ func TestALateRestartKeepsTheEpochThatClosedBeforeTheStop(t *testing.T) {
 	})
 }
 
-// By then the epoch's total is settled, so nobody hands its readings over. Its stripes go with the processes.
+// By then the epoch's total is settled, so nobody hands its readings over. Its series shards go with the processes.
 func TestARestartJustAfterTheNextCloseKeepsTheEpochBefore(t *testing.T) {
 	each(t, map[string]time.Duration{"all after the close": 10050 * ms, "most before it": 9900 * ms}, func(t *testing.T, first time.Duration) {
 		for _, routes := range []int{2, 600} {
@@ -160,7 +160,7 @@ func (f *fleet) restartEach(machines []int, down func(machine int) time.Duration
 	}
 }
 
-// The first to be back get the epoch's headline from those that are still stopping, but its stripes go with the old processes.
+// The first to be back get the epoch's headline from those that are still stopping, but its series shards go with the old processes.
 func TestAQuickRestartAfterTheNextCloseKeepsTheLabelledReadings(t *testing.T) {
 	testtool.Long(t)
 	const routes, gone = 600, 8
@@ -335,12 +335,12 @@ func TestACrashBeforeAStopOfTheWholeFleetLeavesEightSecondsToRestart(t *testing.
 	})
 }
 
-// All 67 nodes stop 7.3 s after a close. The first to be back meet others that are still stopping, and have an outline of that epoch's stripe.
-func TestAWholeRestartSettlesThoughAStripesOutlineLingers(t *testing.T) {
+// All 67 nodes stop 7.3 s after a close. The first to be back meet others that are still stopping, and have an outline of that epoch's series shard.
+func TestAWholeRestartSettlesThoughASeriesShardsOutlineLingers(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	s := scenario.Restarts(9335028)
-	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
+	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, SeriesShardBytes: 4000}))
 	s.Thorough = true
 	play(t, s)
 	s = scenario.Restarts(9335028)

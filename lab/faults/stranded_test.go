@@ -38,7 +38,7 @@ func TestANodeThatTakesLostSlowLinksForAQueueFindsItsOneContact(t *testing.T) {
 	}))
 }
 
-// The spokes have tried all their links, and spent their allowance, by the time that the hub is back.
+// The spokes have tried all their links, and reached their datagram rate limit, by the time that the hub is back.
 func TestEverySpokeFindsAHubThatIsLate(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()

@@ -104,9 +104,9 @@ func TestAnyNodeListsTheFleetsProblemsAndReleases(t *testing.T) {
 		return s
 	}
 	shapes := map[string]func(*testing.T) *scenario.Scenario{
-		"small":        func(t *testing.T) *scenario.Scenario { return inRegions(t, lossy, bothSizes["small"]...) },
-		"with keepers": func(t *testing.T) *scenario.Scenario { return inRegions(t, lossy, bothSizes["with keepers"]...) },
-		"behind NAT":   func(t *testing.T) *scenario.Scenario { return steady(edgeFleet(t, lossy)) },
+		"small":         func(t *testing.T) *scenario.Scenario { return inRegions(t, lossy, bothSizes["small"]...) },
+		"with replicas": func(t *testing.T) *scenario.Scenario { return inRegions(t, lossy, bothSizes["with replicas"]...) },
+		"behind NAT":    func(t *testing.T) *scenario.Scenario { return steady(edgeFleet(t, lossy)) },
 		"many sites": func(t *testing.T) *scenario.Scenario {
 			testtool.Long(t)
 			return plan(t, scenario.Options{Day: scenario.Lossy, Nodes: 240, Sites: 120})

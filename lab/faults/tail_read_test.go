@@ -17,7 +17,7 @@ const tailEpoch = 4
 // readDownATail has three nodes fall into a line some time after an epoch's close, and the one at its far end read that epoch.
 func readDownATail(t *testing.T, o scenario.Options, formed, asked time.Duration, ask node.Ask) {
 	const reader = 20
-	l := startStriped(t, 1<<20, o, 30)
+	l := startSharded(t, 1<<20, o, 30)
 	l.after(tailEpoch, formed)
 	for _, link := range scenario.Tail(scenario.Span{}, 0, reader, reader+1, reader+2) {
 		l.Impair(link)

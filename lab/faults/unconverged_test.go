@@ -163,7 +163,7 @@ func playWithSeries(t *testing.T, s *scenario.Scenario) {
 
 func addSeries(t *testing.T, s *scenario.Scenario) {
 	t.Helper()
-	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, StripeBytes: 4000}))
+	testtool.Must(t, s.AddSeries(scenario.SeriesOptions{CounterSeries: 200, FirstReads: 5, SeriesShardBytes: 4000}))
 }
 
 // Some regions of these chains have one node.
@@ -180,8 +180,8 @@ func TestASlowChainWithSeriesCountsEveryNode(t *testing.T) {
 	})
 }
 
-// Four such epochs have begun by the time that a total shows the need for stripes. Nothing fails.
-func TestTheFirstStripesOfShortEpochsAreWhole(t *testing.T) {
+// Four such epochs have begun by the time that a total shows the need for series shards. Nothing fails.
+func TestTheFirstSeriesShardsOfShortEpochsAreWhole(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	s := aim.Short(6510090)
@@ -207,14 +207,14 @@ func TestAnAnswerThatAClockStepCutShortStaysFinal(t *testing.T) {
 	play(t, s)
 }
 
-func TestAStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
+func TestAStarThatTurnsSlowKeepsAWholeSeriesShard(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	playWithSeries(t, aim.Mixed(812911))
 }
 
 // The hub is paused until just before the last call, and comes back to slow links.
-func TestEveryStarThatTurnsSlowKeepsAWholeStripe(t *testing.T) {
+func TestEveryStarThatTurnsSlowKeepsAWholeSeriesShard(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A star whose hub turns slow can end short", `promise 3`, untilOneFails(100, func(t *testing.T, seed uint64) {

@@ -56,7 +56,7 @@ func churnFor(t testing.TB, d, epoch time.Duration) {
 			f.Start(m, disk)
 		}
 		f.until(f.Close(epoch+3) + f.Length/2)
-		// A block that has missed a total counts no miss for it, so a node may age out a few epochs late.
+		// A roster shard that has missed a total counts no miss for it, so a node may age out a few epochs late.
 		crashes = slices.DeleteFunc(crashes, func(at int64) bool { return at+period+period/2 < epoch })
 		owed := len(slices.DeleteFunc(slices.Clone(crashes), func(at int64) bool { return at+period <= epoch+3 }))
 		for _, asker := range f.all {

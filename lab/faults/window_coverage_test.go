@@ -7,7 +7,7 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// A site of two stops cleanly, and boots inside a cut. It has no writes, so only the other four nodes' rows are in the metrics' slices.
+// A site of two stops cleanly, and boots inside a cut. It has no writes, so only the other four nodes' rows are in the shards of those metrics.
 func TestCoverageIsOverTheNodesThatAHealedMinuteExpects(t *testing.T) {
 	t.Parallel()
 	s := openShops(t, nil, 4, 2)

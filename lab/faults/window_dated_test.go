@@ -9,7 +9,7 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// sitesOfTwo has five sites, so each has a keeper of the regions' sums. Every node sells 1 in the minute under test.
+// sitesOfTwo has five sites, so each has a replica of the regions' sums. Every node sells 1 in the minute under test.
 func sitesOfTwo(t *testing.T) shops {
 	s := openShops(t, nil, 2, 2, 2, 2, 2)
 	s.until(s.midway(s.first))
@@ -17,7 +17,7 @@ func sitesOfTwo(t *testing.T) shops {
 	return s
 }
 
-// loseSites empties the disks of site 0 and another. If that has the third keeper of site 0's rows, no copy of those is left.
+// loseSites empties the disks of site 0 and another. If that has the third replica of site 0's rows, no copy of those is left.
 func (s shops) loseSites(other int) {
 	lost := []int{0, 1, 2 * other, 2*other + 1}
 	for _, m := range lost {
@@ -46,7 +46,7 @@ func TestDatedWritesReachAMinuteWhoseRowsAreLost(t *testing.T) {
 	})
 }
 
-// A region's new sums have only two keepers yet, so in some slices only the fleet's survives.
+// A region's new sums have only two replicas yet, so in some metric shards only the fleet's survives.
 func TestDatedWritesReachANewMinuteWhoseRegionalSumsAreLost(t *testing.T) {
 	testtool.Long(t)
 	each(t, otherSites, func(t *testing.T, other int) {

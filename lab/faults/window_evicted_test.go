@@ -47,7 +47,7 @@ func TestHoursStayWholeAndGrowOnceTheirMinutesAreEvicted(t *testing.T) {
 	}
 }
 
-// A keeper that has evicted a minute lacks it just as a stand-in does, but a healthy fleet is not refused.
+// A replica that has evicted a minute lacks it just as a stand-in does, but a healthy fleet is not refused.
 func TestLongReadsWorkOnceRecentMinutesAreEvicted(t *testing.T) {
 	t.Parallel()
 	disks := make([]settle.Memory, 3)

@@ -16,7 +16,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-// shops is a fleet whose writes each add the same to so many counters that every slice has some.
+// shops is a fleet whose writes each add the same to so many counters that every metric shard has some.
 type shops struct {
 	*fleet
 	// first is the first epoch of the minute under test.
@@ -196,8 +196,8 @@ func TestTheMinuteInWhichANodeAgesOutIsNotFinal(t *testing.T) {
 	}
 }
 
-// Three of the eight regions have no keeper of any one slice.
-func TestStandInsForKeepersProveNothing(t *testing.T) {
+// Three of the eight regions have no replica of any one metric shard.
+func TestStandInsForReplicasProveNothing(t *testing.T) {
 	testtool.Long(t)
 	each(t, map[string]time.Duration{"a new hour": 2 * time.Hour, "one that is too old to grow": 9 * 24 * time.Hour}, func(t *testing.T, age time.Duration) {
 		s := openShops(t, nil, 2, 2, 2, 2, 2, 2, 2, 2)
@@ -241,7 +241,7 @@ func TestAFinalMinuteKeepsItsDatedWritesOrReopensInACut(t *testing.T) {
 	}
 }
 
-func TestAStepWhoseKeepersAreCutOffIsNotLeftOut(t *testing.T) {
+func TestAStepWhoseReplicasAreCutOffIsNotLeftOut(t *testing.T) {
 	t.Parallel()
 	s := openShops(t, nil, 2, 2, 2, 2, 2, 2, 2, 2)
 	s.until(s.midway(s.first))

@@ -190,7 +190,7 @@ func (s sales) filled(counter string) int {
 	return cmp.Or(m, new(summary.Metric)).Filled()
 }
 
-// The other metrics lie in every slice, and have writes of the fleet's own time, some of them late.
+// The other metrics lie in every metric shard, and have writes of the fleet's own time, some of them late.
 func TestABackfillLeavesTheSpanOfOtherMetrics(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()

@@ -240,10 +240,10 @@ func TestNothingStaysOwedAfterAPowerCut(t *testing.T) {
 	inDraws(20, func() *scenario.Scenario { return scenario.Settling(100353) })(t)
 }
 
-// In a fleet of over 64 a node has only its own region's names, and in a region of over 1,024 only its block's.
+// In a fleet of over 64 a node has only its own region's names, and in a region of over 1,024 only its roster shard's.
 func TestLargeFleetsAreOwedByName(t *testing.T) {
 	testtool.Long(t)
-	each(t, map[string][]int{"small regions": {70, 3, 2, 1, 1, 1, 1, 1}, "several blocks": {1100, 1, 1, 1}}, func(t *testing.T, sizes []int) {
+	each(t, map[string][]int{"small regions": {70, 3, 2, 1, 1, 1, 1, 1}, "several roster shards": {1100, 1, 1, 1}}, func(t *testing.T, sizes []int) {
 		w := &writers{startWith(t, inRegions(t, ordinary, sizes...), sim.Options{Unfed: true, Unchecked: true}), map[int64]int{}}
 		last := len(w.all) - 1
 		w.until(w.midway(5))

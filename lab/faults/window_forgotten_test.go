@@ -14,7 +14,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-// The live answers of the side that returns reach the keepers some beats before the sums of its rows do.
+// The live answers of the side that returns reach the replicas some beats before the sums of its rows do.
 func TestAFinalMinuteKeepsItsWritesWhenBusierForgottenNodesReturn(t *testing.T) {
 	type shape struct{ sizes, cut, idle []int }
 	each(t, map[string]shape{

@@ -11,7 +11,7 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// Each side has sums of its own dated writes, which the keepers hold for a while after the heal.
+// Each side has sums of its own dated writes, which the replicas hold for a while after the heal.
 func TestAFinalMinuteNeitherShrinksNorMixesSidesAfterAHeal(t *testing.T) {
 	testtool.Long(t)
 	each(t, map[string]int{"region 0": 0, "region 1": 1, "region 2": 2}, func(t *testing.T, region int) {

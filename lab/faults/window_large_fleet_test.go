@@ -11,31 +11,31 @@ import (
 	"peerstat/lab/sim"
 )
 
-// startWithASmallBlock returns the writers of one region whose roster is sharded, and the machines of a block that has 70% of the mean.
-// Among the 640 blocks of 100,000 nodes, one as a rule has under 75%.
-func startWithASmallBlock(t *testing.T) (w *writers, block []int) {
+// startWithASmallRosterShard returns the writers of one region whose roster is sharded, and the machines of a roster shard that has 70% of the mean.
+// Among the 640 shards of 100,000 nodes, one as a rule has under 75%.
+func startWithASmallRosterShard(t *testing.T) (w *writers, shard []int) {
 	const nodes = 1040
-	s, depth := inRegions(t, lossy, nodes), roster.BlockDepth(nodes)
+	s, depth := inRegions(t, lossy, nodes), roster.ShardDepth(nodes)
 	small := ident.Of(s.RegionName(nodes-1), s.Nodes[nodes-1].Name).Prefix(depth)
 	for m := nodes - 1; m >= 0; m-- {
-		for len(block) == nodes>>depth*7/10 && small.Has(ident.Of(s.RegionName(m), s.Nodes[m].Name)) {
+		for len(shard) == nodes>>depth*7/10 && small.Has(ident.Of(s.RegionName(m), s.Nodes[m].Name)) {
 			s.Nodes[m].Name += "x"
 		}
 		if small.Has(ident.Of(s.RegionName(m), s.Nodes[m].Name)) {
-			block = append(block, m)
+			shard = append(shard, m)
 		}
 	}
 	w = &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true, NoContacts: true, Cores: 2}), map[int64]int{}}
 	w.until(w.midway(1))
-	return w, block
+	return w, shard
 }
 
-func TestALargeRegionWithASmallBlockTurnsFinalUnlessANodeIsCutOff(t *testing.T) {
+func TestALargeRegionWithASmallRosterShardTurnsFinalUnlessANodeIsCutOff(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	w, block := startWithASmallBlock(t)
+	w, shard := startWithASmallRosterShard(t)
 	calm := w.writeFor(2 * time.Minute)
-	heal := w.Cut(scenario.Nodes(block[0]))
+	heal := w.Cut(scenario.Nodes(shard[0]))
 	cut := w.writeFor(time.Minute)
 	w.writeFor(2 * time.Minute)
 	w.expectFinal(calm, 2*time.Minute, 0)

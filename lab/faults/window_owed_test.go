@@ -126,7 +126,7 @@ func TestAMinuteWhoseAnswersCountedAForgottenNodeTurnsFinal(t *testing.T) {
 	})
 }
 
-func TestAMinuteWhoseRowsWereLostWithAllTheirKeepersTurnsFinal(t *testing.T) {
+func TestAMinuteWhoseRowsWereLostWithAllTheirReplicasTurnsFinal(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "A minute can stay owed though nothing more is due", `stay owed`, func(t *testing.T) {

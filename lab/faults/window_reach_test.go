@@ -27,23 +27,23 @@ func (k keptRows) Put(row settle.Row) {
 	k.Store.Put(row)
 }
 
-// Fourteen sites of one node sell a million, and then 1 each a minute. Over an hour later a cut takes all the keepers of one shelf.
+// Fourteen sites of one node sell a million, and then 1 each a minute. Over an hour later a cut takes all the replicas of one history shard.
 // From its start until well after the heal, every read has at least the sales from before the cut, or fails.
 func TestALongWindowInACutIsWholeOrFails(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const metric, million = "c1", 1_000_000
-	slice := summary.SlicesOf([]string{metric})
-	for name, shelf := range map[string]settle.Shelf{
-		"the counts of nodes": settle.HistoryShelf(0), "the metric": settle.HistoryShelf(slice[len(slice)-1]),
+	metricShard := summary.MetricShardsOf([]string{metric})
+	for name, historyShard := range map[string]settle.Shard{
+		"the counts of nodes": settle.TopShard(0), "the metric": settle.TopShard(metricShard[len(metricShard)-1]),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			keepers, watching := map[int]bool{}, false
+			replicas, watching := map[int]bool{}, false
 			s := openShops(t, func(machine int, cfg *node.Config) {
 				cfg.Rows = keptRows{cmp.Or[settle.Store](cfg.Rows, new(settle.Memory)), func(key settle.Key) {
-					if watching && key.Shelf() == shelf && key.Span == settle.Hour && key.Level == settle.History {
-						keepers[machine] = true
+					if watching && key.Shard() == historyShard && key.Span == settle.Hour && key.Level == settle.History {
+						replicas[machine] = true
 					}
 				}}
 			}, slices.Repeat([]int{1}, 14)...)
@@ -54,9 +54,9 @@ func TestALongWindowInACutIsWholeOrFails(t *testing.T) {
 				s.sell(1, false, s.all...)
 				s.until(s.Now() + 5*time.Minute)
 			}
-			away := slices.Sorted(maps.Keys(keepers))
-			if len(away) != settle.HistoryKeepers {
-				t.Fatalf("the shelf's keepers are %v", away)
+			away := slices.Sorted(maps.Keys(replicas))
+			if len(away) != settle.HistoryReplicas {
+				t.Fatalf("the history shard's replicas are %v", away)
 			}
 			var whole, failed int
 			readAll := func(span time.Duration) {
@@ -112,16 +112,16 @@ func (s shops) readDay(machine int, metric string, done func(ask node.Ask, sum f
 }
 
 // Every node evicts most minutes of the last hour, and some of the hour before. The day's million is read all the same.
-// Then a cut takes the keepers, and their stand-ins evict too. Each read has the million, or fails.
-func TestStandInsThatEvictAreNotTakenForKeepers(t *testing.T) {
+// Then a cut takes the replicas, and their stand-ins evict too. Each read has the million, or fails.
+func TestStandInsThatEvictAreNotTakenForReplicas(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const metric, million = "c1", 1_000_000
-	disks, keepers := make([]settle.Memory, 14), map[int]bool{}
+	disks, replicas := make([]settle.Memory, 14), map[int]bool{}
 	s := openShops(t, func(machine int, cfg *node.Config) {
 		cfg.Rows = keptRows{&disks[machine], func(key settle.Key) {
-			if key.Shelf() == settle.HistoryShelf(0) && key.Span == settle.Hour && key.Level == settle.History {
-				keepers[machine] = true
+			if key.Shard() == settle.TopShard(0) && key.Span == settle.Hour && key.Level == settle.History {
+				replicas[machine] = true
 			}
 		}}
 	}, slices.Repeat([]int{1}, len(disks))...)
@@ -145,7 +145,7 @@ func TestStandInsThatEvictAreNotTakenForKeepers(t *testing.T) {
 	}
 	readAll(false)
 	s.until(s.Close(s.At(s.Now())+3) + 2*time.Second) // Those reads have ended, and no answer will show the cut for most of an epoch.
-	s.Cut(scenario.Nodes(slices.Sorted(maps.Keys(keepers))...))
+	s.Cut(scenario.Nodes(slices.Sorted(maps.Keys(replicas))...))
 	for range 40 {
 		readAll(true)
 	}

@@ -107,20 +107,20 @@ func TestAFleetThatRestartsWithoutASite(t *testing.T) {
 	})
 }
 
-// A keeper is down while the minute grows. When it is back, a reader that is counted with most of the fleet reaches no other.
-func TestAKeeperThatWasDownCallsNoStaleMinuteFinal(t *testing.T) {
+// A replica is down while the minute grows. When it is back, a reader that is counted with most of the fleet reaches no other.
+func TestAReplicaThatWasDownCallsNoStaleMinuteFinal(t *testing.T) {
 	t.Parallel()
-	for _, keeper := range []int{5, 8, 9} { // These keep the slice that counts the nodes.
-		s, reader := openShops(t, nil, 12), 11-keeper
+	for _, replica := range []int{5, 8, 9} { // These keep the metric shard that counts the nodes.
+		s, reader := openShops(t, nil, 12), 11-replica
 		s.until(s.midway(s.first))
 		s.sell(1, false, s.all...)
 		s.afterMinute(time.Minute)
-		s.Kill(keeper)
+		s.Kill(replica)
 		s.sell(100, true, reader)
 		s.until(s.Close(s.At(s.Now())+6) + time.Second)
 		s.wantFinal(reader, s.minute(), 112)
-		s.Cut(scenario.Nodes(keeper, reader))
-		s.Start(keeper, scenario.SameDisk)
+		s.Cut(scenario.Nodes(replica, reader))
+		s.Start(replica, scenario.SameDisk)
 		for i := range 2 * shopCounters {
 			ask, name := s.minute(), fmt.Sprint("c", i%shopCounters)
 			ask.Metrics = []string{name}
@@ -128,7 +128,7 @@ func TestAKeeperThatWasDownCallsNoStaleMinuteFinal(t *testing.T) {
 			s.With(reader, func(n *node.Node, now clock.Time) {
 				n.Read(now, ask, func(r node.Result, _ error) {
 					if sum := (sales{Result: r}).sumOf(name); r.Final && r.Window != nil && sum < 112 {
-						t.Errorf("beside #%d, #%d has a final %v of %s", keeper, reader, sum, name)
+						t.Errorf("beside #%d, #%d has a final %v of %s", replica, reader, sum, name)
 					}
 				})
 			})

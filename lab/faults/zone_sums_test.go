@@ -113,7 +113,7 @@ func TestTheBreakdownOfZoneSumsOutlastsTheirCarriers(t *testing.T) {
 	for f.until(f.Close(3)); len(f.used[3]) == 0 && f.Now() < f.Close(4); {
 		f.until(f.Now() + 10*ms)
 	}
-	f.until(f.Now() + 300*ms) // A courier may be abroad. No holder has the shares for a second.
+	f.until(f.Now() + 300*ms) // A courier may be abroad. No replica has the shares for a second.
 	f.wantZoneSums(3)
 	f.wantAfterKilling(slices.Sorted(maps.Keys(f.used[3])), len(f.all))
 }

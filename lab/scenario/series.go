@@ -34,8 +34,8 @@ type SeriesOptions struct {
 	Billed int
 	// FirstReads is how many machines that are no readers read one metric in each epoch.
 	FirstReads int
-	// StripeBytes, if not zero, is what simulated nodes make a stripe's total come to.
-	StripeBytes int
+	// SeriesShardBytes, if not zero, is what simulated nodes make a series shard's total come to.
+	SeriesShardBytes int
 	// AllRead makes every machine a reader, which is what pushing every series to every node comes to.
 	// It is off because few nodes of a real fleet read: 200 nodes sent 392 KB each with it, against 143, and waited 1.77 s against 1.81.
 	// Turn it on to test the worst demand. See journal/series.md.
@@ -111,8 +111,8 @@ func (s *Scenario) AddSeries(o SeriesOptions) error {
 		return fmt.Errorf("series per node must be from 1 to %d, not %d", maxSeries/counterShare, o.PerNode)
 	case counters != 0 && (counters < minSeries || counters > maxSeries):
 		return fmt.Errorf("series must be from %d to %d, not %d", minSeries, maxSeries, counters)
-	case o.StripeBytes < 0:
-		return fmt.Errorf("a stripe's bytes must not be negative, as %d is", o.StripeBytes)
+	case o.SeriesShardBytes < 0:
+		return fmt.Errorf("a series shard's bytes must not be negative, as %d is", o.SeriesShardBytes)
 	case firstReads < 0 || firstReads > mostFirstReads:
 		return fmt.Errorf("first reads must be from 0 to %d an epoch, not %d", mostFirstReads, firstReads)
 	}

@@ -11,7 +11,7 @@ func WithSets(draw func(seed uint64) *Scenario) func(uint64) *Scenario {
 		s.Clients, s.Thorough = oneOf(s.stream(forClients), 2, 40, 300, 1500), true
 		if s.Settlement != nil {
 			s.Clients = 1 + s.Clients/10
-			s.Settlement.StripeBytes *= 32 // Tiny stripes would otherwise number 64, which takes minutes to simulate.
+			s.Settlement.SeriesShardBytes *= 32 // Tiny series shards would otherwise number 64, which takes minutes to simulate.
 		}
 		return s
 	}

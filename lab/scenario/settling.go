@@ -26,8 +26,8 @@ func (s *Settlement) AgedOut() time.Duration { return s.Calm + s.ForgetAfter + H
 type Settlement struct {
 	// Every is how often each node writes.
 	Every time.Duration
-	// StripeBytes is as in a Catalogue.
-	StripeBytes int
+	// SeriesShardBytes is as in a Catalogue.
+	SeriesShardBytes int
 	// Calm is when the last fault ends.
 	Calm time.Duration
 	// FullDisks are the times for which a machine's log cannot be written.
@@ -103,7 +103,7 @@ func settling(seed uint64, begin func(*lasting)) *Scenario {
 	rng := s.stream(forSchedule)
 	s.Epoch = oneOf(rng, 10*time.Second, 10*time.Second, 10*time.Second, 7*time.Second, 4*time.Second)
 	s.Loss = oneOf(rng, 0, 0.005, 0.005, 0.05, 0.1)
-	s.Settlement.Every, s.Settlement.StripeBytes = s.Epoch*3/10, oneOf(rng, 0, 0, 64)
+	s.Settlement.Every, s.Settlement.SeriesShardBytes = s.Epoch*3/10, oneOf(rng, 0, 0, 64)
 	nodes := int(2 * math.Pow(30.5, rng.Float64()))
 	places := make([]place, oneOf(rng, 1, 2, 3, 3, 5, 10))
 	for i, city := range pick(rng, len(cities), len(places)) {
@@ -132,7 +132,7 @@ func settling(seed uint64, begin func(*lasting)) *Scenario {
 
 // AddSettlement turns a finished schedule into one whose windows are read and checked, as those of Settling are.
 func (s *Scenario) AddSettlement() {
-	s.Thorough, s.Labelled, s.Settlement = true, nil, &Settlement{Every: s.Epoch * 3 / 10, StripeBytes: 64}
+	s.Thorough, s.Labelled, s.Settlement = true, nil, &Settlement{Every: s.Epoch * 3 / 10, SeriesShardBytes: 64}
 	(&lasting{storm: storm{s: s, rng: s.stream(forSchedule)}}).audit()
 }
 
@@ -148,7 +148,7 @@ func (g *lasting) span() Span {
 	return Span{from, from + between(g.rng, time.Millisecond, oneOf(g.rng, time.Second, 20*time.Second, time.Minute, 3*time.Minute))}
 }
 
-// mayLoseDisk allows two disks to go, since a row has three keepers. A smaller fleet has fewer.
+// mayLoseDisk allows two disks to go, since a row has three replicas. A smaller fleet has fewer.
 func (g *lasting) mayLoseDisk() bool {
 	g.lostDisks++
 	return g.lostDisks <= min(2, g.nodes-2)

@@ -18,7 +18,7 @@ func (s *Scenario) JobTime(node int, serial uint64) time.Duration {
 }
 
 // ebbs reports whether only a few series are written in the epoch, so that the fleet moves
-// them between stripes and the headline. In half of the thorough scenarios, spells of three epochs may.
+// them between series shards and the headline. In half of the thorough scenarios, spells of three epochs may.
 func (s *Scenario) ebbs(epoch int64) bool {
 	const spell = 3
 	d := s.roll(forEbb, 0, 0)

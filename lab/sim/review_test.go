@@ -43,7 +43,7 @@ func TestWrongViewsOfThePastAreCaught(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := build(t, scenario.Options{Seed: 2, Nodes: 20, SeriesOptions: scenario.SeriesOptions{CounterSeries: 500, StripeBytes: 4000}, Epochs: 3})
+			s := build(t, scenario.Options{Seed: 2, Nodes: 20, SeriesOptions: scenario.SeriesOptions{CounterSeries: 500, SeriesShardBytes: 4000}, Epochs: 3})
 			s.Thorough = true
 			rec := run(t, s, sim.Options{Engine: shipped(t)})
 			c.spoil(rec, wholeReview(t, rec))

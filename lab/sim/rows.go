@@ -38,7 +38,7 @@ func (f *rowFiles) Put(row settle.Row) {
 // noteTaken records how far a process's minute has been delivered to this machine, if nodes may be written off.
 func (m *machine) noteTaken(row settle.Row) {
 	w := m.shard.world
-	if w.s.Settlement == nil || w.s.Settlement.ForgetAfter == 0 || row.Level != settle.Process || row.Slice != 0 || row.Span.Seconds() != 60 {
+	if w.s.Settlement == nil || w.s.Settlement.ForgetAfter == 0 || row.Level != settle.Process || row.MetricShard != 0 || row.Span.Seconds() != 60 {
 		return
 	}
 	if b, err := body.Decode(row.Body); err == nil && b.CountsNodes() {

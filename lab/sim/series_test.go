@@ -13,7 +13,7 @@ import (
 
 // Each fault is planted in the last figures that one reader has, and taken out again.
 func TestWrongSeriesAreCaught(t *testing.T) {
-	s := build(t, scenario.Options{Seed: 1, Nodes: 40, SeriesOptions: scenario.SeriesOptions{CounterSeries: 1000, FirstReads: 10, StripeBytes: 4000}, Epochs: 1})
+	s := build(t, scenario.Options{Seed: 1, Nodes: 40, SeriesOptions: scenario.SeriesOptions{CounterSeries: 1000, FirstReads: 10, SeriesShardBytes: 4000}, Epochs: 1})
 	rec := run(t, s, sim.Options{Engine: shipped(t)})
 	if r := check.Run(rec); len(r.Violations) > 0 || r.Series < 500 || r.FirstRead.Pairs == 0 || r.SeriesFirst.Max == clock.Never {
 		t.Fatal(r)

@@ -14,7 +14,7 @@ func TestHeavyLossWakesNodesSeldom(t *testing.T) {
 	testtool.Long(t)
 	s, err := scenario.New(scenario.Options{Seed: 1, Nodes: 12, Epochs: 12})
 	testtool.Must(t, err)
-	s.Settlement = &scenario.Settlement{Every: 3 * time.Second, StripeBytes: 64}
+	s.Settlement = &scenario.Settlement{Every: 3 * time.Second, SeriesShardBytes: 64}
 	w := sim.New(s, sim.Options{Engine: rollcall.New, Unchecked: true})
 	wakes := func() (n int) {
 		for i := range s.Nodes {

@@ -28,7 +28,7 @@ const (
 	flooded = 3
 	// The history is read again after firstGap, for series that other nodes took meanwhile, and ever more rarely once it brings no more.
 	firstGap, lastGap = 10 * time.Second, time.Hour
-	// Each node delays that read by up to readSpread for every node of the fleet, since a few keepers serve them all.
+	// Each node delays that read by up to readSpread for every node of the fleet, since a few replicas serve them all.
 	readSpread = 20 * time.Millisecond
 )
 
@@ -44,7 +44,7 @@ type Guard struct {
 	// own are the samples of this node's series. all has the fleet's too, but only as many as show that a metric is full.
 	own, all summary.Samples
 	metrics  map[summary.Key]*metric
-	// saved is what all was at the last Note, and hasListed is set if a list has grown since.
+	// saved is what all was at the last Checkpoint, and hasListed is set if a list has grown since.
 	saved     summary.Samples
 	hasListed bool
 }

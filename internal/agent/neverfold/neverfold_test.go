@@ -211,21 +211,21 @@ func TestTheNextProcessKnowsAFullMetricsSeriesAtOnce(t *testing.T) {
 	f := newFleet(t, 2)
 	taken := f.fill()
 	f.epoch()
-	note := f.guards[0].Note(f.now)
-	if f.guards[0].Note(f.now) != nil {
-		t.Error("a note is made though nothing has changed")
+	checkpoint := f.guards[0].Checkpoint(f.now)
+	if f.guards[0].Checkpoint(f.now) != nil {
+		t.Error("a checkpoint is made though nothing has changed")
 	}
-	for length := 0; length < len(note); length += 997 {
-		f.newGuard().Recall(f.now, note[:length], 2)
+	for length := 0; length < len(checkpoint); length += 997 {
+		f.newGuard().Recall(f.now, checkpoint[:length], 2)
 	}
 	for days, wantFull := range []bool{true, true, false} {
 		f.guards[0] = f.newGuard()
-		f.guards[0].Recall(f.now, note, 2)
+		f.guards[0].Recall(f.now, checkpoint, 2)
 		if refusal := f.write(0, 0, taken); refusal != nil {
 			t.Errorf("after %d days: %v", days, refusal)
 		}
 		f.guards[0] = f.newGuard()
-		f.guards[0].Recall(f.now, note, 2)
+		f.guards[0].Recall(f.now, checkpoint, 2)
 		if full := f.write(0, 9*limit, 9*limit+1) != nil; full != wantFull {
 			t.Errorf("after %d days, full is %v", days, full)
 		}

@@ -274,7 +274,7 @@ func TestANodeThatStopsOrLeavesRecordsTheRestOfASlowReport(t *testing.T) {
 // A report of a minute has 100 a second. Most of it is still waiting at the stop, for epochs of this minute and the next.
 func TestGrowthThatWaitsAtAStopReachesTotalsAndWindowsButNoEpoch(t *testing.T) {
 	testtool.Long(t)
-	each(t, map[string]int{"in the headline": 1, "in a stripe": 600}, func(t *testing.T, routes int) {
+	each(t, map[string]int{"in the headline": 1, "in a series shard": 600}, func(t *testing.T, routes int) {
 		witness := startAgent(t, "witness", "fra", "--epoch", "2s")
 		a := startAgent(t, "a", "fra", "--epoch", "2s", "--join", witness.bind)
 		witness.awaitCount(t, 2, 2)

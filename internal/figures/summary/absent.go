@@ -44,20 +44,20 @@ const (
 	Unreported Place = iota
 	// Held metrics are in the summary. One that a headline holds has no labels on any node.
 	Held
-	// InStripe metrics are not in this headline, and their stripe has the last word.
-	InStripe
+	// InSeriesShard metrics are not in this headline, and their series shard has the last word.
+	InSeriesShard
 	// MayBeDropped metrics found no room, if any node was given them. Those in Dropped were.
 	MayBeDropped
 )
 
-// Locate says where a metric is. A stripe or a selection speaks only for the metrics that it was made for.
+// Locate says where a metric is. A series shard or a selection speaks only for the metrics that it was made for.
 func (s *Summary) Locate(key Key) Place {
 	lacks := key.Kind < knownKinds && s.mayLack(key.Kind, key.hash())
 	switch {
 	case s.Metric(key.Kind, key.Name) != nil:
 		return Held
 	case lacks && s.headline:
-		return InStripe
+		return InSeriesShard
 	case lacks || s.MoreDropped || slices.Contains(s.Dropped, key):
 		return MayBeDropped
 	}
@@ -86,7 +86,7 @@ func (s *Summary) recordAbsences(left []Key, parts []*Summary, p plan) {
 			s.cuts[kind] = s.newCut(kind, left, parts, p.established)
 		}
 		if p.headline {
-			s.Stripes = max(s.Stripes, 1)
+			s.SeriesShards = max(s.SeriesShards, 1)
 		}
 	}
 	if s.headline {

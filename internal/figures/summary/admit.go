@@ -47,7 +47,7 @@ func (p plan) limit(kind Kind) int {
 }
 
 // admit chooses the metrics of a merge, in order of key, and returns the keys of those
-// left out. A headline leaves to the stripes all that may not be whole.
+// left out. A headline leaves to the series shards all that may not be whole.
 // Elsewhere such a metric would be lost, so an established one stays and is incomplete.
 // Then the last in rank go, if there are more than the limit. In a headline labelled metrics rank last.
 func admit(parts []*Summary, headline bool, p plan) (claims []claim, left []Key) {

@@ -62,7 +62,7 @@ func someNames(t *testing.T, r *rand.Rand) summary.Names {
 	return tree{TB: t}.merge(ident.Fleet, leaves).Names()
 }
 
-func checkWholeOrInStripe(t *testing.T, total *summary.Summary, reporters map[summary.Key]int) {
+func checkWholeOrInSeriesShard(t *testing.T, total *summary.Summary, reporters map[summary.Key]int) {
 	t.Helper()
 	held := map[summary.Kind]int{}
 	for _, m := range total.Metrics {
@@ -74,12 +74,12 @@ func checkWholeOrInStripe(t *testing.T, total *summary.Summary, reporters map[su
 		}
 	}
 	for key := range reporters {
-		if place := total.Locate(key); place != summary.Held && (place != summary.InStripe || total.Stripes == 0) {
-			t.Fatalf("%s is in place %d, with %d stripes", key, place, total.Stripes)
+		if place := total.Locate(key); place != summary.Held && (place != summary.InSeriesShard || total.SeriesShards == 0) {
+			t.Fatalf("%s is in place %d, with %d series shards", key, place, total.SeriesShards)
 		}
 	}
-	if len(total.Dropped) > 0 || total.MoreDropped || (total.Stripes > 0) != (len(total.Metrics) < len(reporters)) {
-		t.Fatalf("%d of %d metrics, %d stripes, dropped %v", len(total.Metrics), len(reporters), total.Stripes, total.Dropped)
+	if len(total.Dropped) > 0 || total.MoreDropped || (total.SeriesShards > 0) != (len(total.Metrics) < len(reporters)) {
+		t.Fatalf("%d of %d metrics, %d series shards, dropped %v", len(total.Metrics), len(reporters), total.SeriesShards, total.Dropped)
 	}
 }
 
@@ -91,8 +91,8 @@ func TestNeverShortWhateverIsEstablished(t *testing.T) {
 		leaves, reporters := crowd(t, r)
 		views := []summary.Names{{}, someNames(t, r), someNames(t, r)}
 		total := tree{TB: t, established: func() summary.Names { return views[r.IntN(3)] }}.fleet(leaves)
-		checkWholeOrInStripe(t, total, reporters)
-		overflows += total.Stripes
+		checkWholeOrInSeriesShard(t, total, reporters)
+		overflows += total.SeriesShards
 	}
 	if overflows < 60 {
 		t.Errorf("only %d runs passed a limit", overflows)
@@ -108,7 +108,7 @@ func TestEstablishedFirstThenLowestHash(t *testing.T) {
 		leaves, reporters := crowd(t, r)
 		established := someNames(t, r)
 		total := tree{TB: t, established: func() summary.Names { return established }}.fleet(leaves)
-		checkWholeOrInStripe(t, total, reporters)
+		checkWholeOrInSeriesShard(t, total, reporters)
 
 		claims := map[summary.Kind][]summary.Key{}
 		for key := range reporters {
@@ -154,7 +154,7 @@ func TestSketchesThatCannotFitLeaveTheHeadline(t *testing.T) {
 		parts = append(parts, part.Headline(summary.Names{}))
 	}
 	total := tree{TB: t, established: parts[1].Names}.merge(ident.Fleet, parts)
-	if total.Locate(summary.Key{Name: "g0"}) != summary.InStripe || total.Stripes != 1 || total.Metric(summary.Gauge, "g1") == nil {
-		t.Errorf("kept %d metrics, with %d stripes", len(total.Metrics), total.Stripes)
+	if total.Locate(summary.Key{Name: "g0"}) != summary.InSeriesShard || total.SeriesShards != 1 || total.Metric(summary.Gauge, "g1") == nil {
+		t.Errorf("kept %d metrics, with %d series shards", len(total.Metrics), total.SeriesShards)
 	}
 }

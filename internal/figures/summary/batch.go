@@ -75,8 +75,8 @@ type Batch struct {
 	Senders map[Key][]uint64
 	// Promise, if not nil, says when the feeder will write again.
 	Promise *Promise
-	// Memo, if not nil, is what the feeder must remember of the write. The agent logs one with each write, and Readings ignores it.
-	Memo []byte
+	// BatchCheckpoint, if not nil, is what the feeder must remember of the write. The agent logs one with each write, and Readings ignores it.
+	BatchCheckpoint []byte
 
 	// prepared has what was added by a Ref, and what Prepare has made of the maps and lists.
 	prepared []write
@@ -121,7 +121,7 @@ func (w *write) series(b *Batch) (Labels, Input) {
 func (b *Batch) Prepare() error {
 	writes, err := b.writes()
 	if err == nil {
-		*b = Batch{Labels: b.Labels, Age: b.Age, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, SkipNewSeries: b.SkipNewSeries, Input: b.Input, Senders: b.Senders, Promise: b.Promise, Memo: b.Memo, prepared: writes}
+		*b = Batch{Labels: b.Labels, Age: b.Age, Lost: b.Lost, LostAny: b.LostAny, BestEffort: b.BestEffort, SkipNewSeries: b.SkipNewSeries, Input: b.Input, Senders: b.Senders, Promise: b.Promise, BatchCheckpoint: b.BatchCheckpoint, prepared: writes}
 	}
 	return err
 }

@@ -49,8 +49,8 @@ func (d Detail) Supersedes(rival Detail) bool {
 // Details returns those of the period's metrics.
 func (p *Period) Details() Details {
 	d := Details{}
-	for _, slice := range p.slices {
-		d.note(slice.figures)
+	for _, shard := range p.slices {
+		d.note(shard.figures)
 	}
 	return d
 }
@@ -82,9 +82,9 @@ func (m *Metric) detail() Detail {
 // Brief returns the period's brief, and the details of the metrics that have lost labels in it.
 func (p *Period) Brief() (*Period, Details) {
 	brief, details := *p, Details{}
-	for i, slice := range p.slices {
-		if slice.figures != nil {
-			brief.slices[i].figures = slice.figures.brief(details)
+	for i, shard := range p.slices {
+		if shard.figures != nil {
+			brief.slices[i].figures = shard.figures.brief(details)
 		}
 	}
 	return &brief, details

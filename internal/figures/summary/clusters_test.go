@@ -6,7 +6,7 @@ import (
 	"peerstat/internal/figures/summary"
 )
 
-// A keeper cannot hold three full rows' series while it folds those of their sum.
+// A replica cannot hold three full rows' series while it folds those of their sum.
 func TestASumOfClustersTakesTheSeriesOfItsParts(t *testing.T) {
 	var parts []*summary.Period
 	for i, shop := range []string{"a", "b"} {

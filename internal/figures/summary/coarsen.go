@@ -11,9 +11,9 @@ func (w *Window) Coarsen(labels []string) *Window {
 // Coarsen is Window.Coarsen for a period that is to become a window.
 func (p *Period) Coarsen(labels []string) *Period {
 	coarse := *p
-	for i, slice := range p.slices {
-		if slice.figures != nil {
-			coarse.slices[i].figures = slice.figures.Coarsen(labels)
+	for i, shard := range p.slices {
+		if shard.figures != nil {
+			coarse.slices[i].figures = shard.figures.Coarsen(labels)
 		}
 	}
 	return &coarse

@@ -57,7 +57,7 @@ func (d dated) atMost(epochs int) dated {
 	return d
 }
 
-// encodeDated returns an entry for each of a slice's metrics that has such readings.
+// encodeDated returns an entry for each of a metric shard's metrics that has such readings.
 func encodeDated(s *Summary) (entries []byte) {
 	for i := range s.Metrics {
 		if d := s.Metrics[i].dated; d.epochs > 0 {

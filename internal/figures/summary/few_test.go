@@ -16,9 +16,9 @@ func TestALabelledMetricIsInAHeadlineWholeOrNotAtAll(t *testing.T) {
 		want   summary.Place
 	}{
 		"few":                       {3, false, summary.Held},
-		"one node leaves it out":    {3, true, summary.InStripe},
-		"too many once added up":    {500, false, summary.InStripe},
-		"too many on a single node": {600, false, summary.InStripe},
+		"one node leaves it out":    {3, true, summary.InSeriesShard},
+		"too many once added up":    {500, false, summary.InSeriesShard},
+		"too many on a single node": {600, false, summary.InSeriesShard},
 	} {
 		var headlines []*summary.Summary
 		for i := range nodes {
@@ -41,8 +41,8 @@ func TestALabelledMetricIsInAHeadlineWholeOrNotAtAll(t *testing.T) {
 		}
 		total := tree{TB: t}.fleet(headlines)
 		place, m := total.Locate(counter("hits")), total.Metric(summary.Counter, "hits")
-		if place != c.want || (total.Stripes == 0) != (place == summary.Held) || m != nil && len(m.Series) != nodes*c.series {
-			t.Errorf("%s: it is in place %d with %d stripes: %+v", name, place, total.Stripes, m)
+		if place != c.want || (total.SeriesShards == 0) != (place == summary.Held) || m != nil && len(m.Series) != nodes*c.series {
+			t.Errorf("%s: it is in place %d with %d series shards: %+v", name, place, total.SeriesShards, m)
 		}
 	}
 }

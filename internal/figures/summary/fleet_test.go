@@ -219,7 +219,7 @@ func TestSizeAtTheLimits(t *testing.T) {
 			largest := 0
 			total := tree{TB: t, visit: func(_ *summary.Summary, size int) { largest = max(largest, size) }}.fleet(leaves)
 			t.Logf("largest summary: %d B", largest)
-			if largest > summary.MaxHeadlineSize || total.Stripes > 0 {
+			if largest > summary.MaxHeadlineSize || total.SeriesShards > 0 {
 				t.Errorf("only %d metrics fit", len(total.Metrics))
 			}
 		})

@@ -56,7 +56,7 @@ func TestAFoldedMetricComesFromOneView(t *testing.T) {
 	}
 }
 
-// Each view gives up the labels that a reader does not need, or does not: keepers of e10c37fd leave them where no series would merge.
+// Each view gives up the labels that a reader does not need, or does not: replicas of e10c37fd leave them where no series would merge.
 func TestNoReadingCountsTwiceHoweverTheViewsAreCoarsened(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	for range 300 {

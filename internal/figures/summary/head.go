@@ -26,7 +26,7 @@ const hasTails = firstCount << 13
 // counts returns the head's counts, each in a form that is usually 0. Two places are taken by counts that only saved summaries have.
 func (h *Head) counts(flags int) [headCounts]int {
 	return [...]int{
-		h.Counted ^ 1, h.Counted ^ h.Feeding, h.Idle, h.Stripes, h.Leaving, h.Incomplete, h.Stopping, h.Clones,
+		h.Counted ^ 1, h.Counted ^ h.Feeding, h.Idle, h.SeriesShards, h.Leaving, h.Incomplete, h.Stopping, h.Clones,
 		h.Epochs, int(h.Epoch - h.firstEpoch()), 0, 0, oneIf(h.Strangers), oneIf(flags&hasTails != 0), h.Awaiting, oneIf(h.Dated),
 		h.Provisional, oneIf(h.MissesPeers),
 	}
@@ -66,13 +66,13 @@ func readHead(r *wire.Reader) (h Head, flags int) {
 	}
 	r.SkipFlagged(uint64(flags / (firstCount << len(c))))
 	h.Counted, h.Feeding = c[0]^1, c[0]^1^c[1]
-	h.Idle, h.Stripes, h.Leaving, h.Incomplete, h.Stopping, h.Clones, h.Epochs = c[2], c[3], c[4], c[5], c[6], c[7], c[8]
+	h.Idle, h.SeriesShards, h.Leaving, h.Incomplete, h.Stopping, h.Clones, h.Epochs = c[2], c[3], c[4], c[5], c[6], c[7], c[8]
 	if h.Epochs > 0 {
 		h.FirstEpoch = h.Epoch - int64(c[9])
 	}
 	h.Strangers, h.Awaiting, h.Dated, h.Provisional, h.MissesPeers = c[12] != 0, c[14], c[15] != 0, c[16], c[17] != 0
 	h.Fingerprint = r.Uint64()
-	if max(h.Counted+h.Idle, h.Clones, h.Stripes, h.Awaiting) > MaxNodes || max(h.Leaving, h.Stopping, h.Provisional) > h.Counted+h.Idle ||
+	if max(h.Counted+h.Idle, h.Clones, h.SeriesShards, h.Awaiting) > MaxNodes || max(h.Leaving, h.Stopping, h.Provisional) > h.Counted+h.Idle ||
 		max(h.Feeding, h.Incomplete) > h.mostNodes() || h.Epochs > min(c[9]+1, maxEpochs) {
 		r.Fail("counts contradict each other")
 	}

@@ -42,10 +42,10 @@ func isFolded(m *summary.Metric) bool {
 func TestAMetricThatFitsStaysExactBesideAnyOffenders(t *testing.T) {
 	const limit, nodes = 24_000, 3
 	summary.SetSeriesLimit(t, summary.Counter, limit)
-	// All four are in one slice. One is too large for a node, one only for the fleet, and one fits too.
+	// All four are in one metric shard. One is too large for a node, one only for the fleet, and one fits too.
 	var names []string
 	for i := 0; len(names) < 4; i++ {
-		if name := fmt.Sprint("m", i); summary.StripeOf(name, summary.Slices) == 0 {
+		if name := fmt.Sprint("m", i); summary.ShardOf(name, summary.MetricShards) == 0 {
 			names = append(names, name)
 		}
 	}

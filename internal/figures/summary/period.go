@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// Slices is how many parts a Period or a Window is cut into, by StripeOf. The limits on names and series apply to each.
-	Slices = 16
+	// MetricShards is how many parts a Period or a Window is cut into, by ShardOf. The limits on names and series apply to each.
+	MetricShards = 16
 	// MaxPeriod is the most epochs that a Period spans.
 	MaxPeriod = 1 << 16
 )
@@ -21,7 +21,7 @@ type Period struct {
 	first  int64
 	nodes  []attendance   // for each epoch from first on
 	covers []ident.Ranges // likewise, or nil
-	slices [Slices]periodSlice
+	slices [MetricShards]periodMetricShard
 	// debtors name the awaited and the lasting processes of any of the epochs.
 	debtors []Debtor
 	// coarse is set if each metric has one count of reporters for all the epochs. See JoinPeriods.
@@ -68,8 +68,8 @@ type reporters struct{ nodes, whole, incomplete, lacking int }
 
 func (r *reporters) fields() []*int { return []*int{&r.nodes, &r.whole, &r.incomplete, &r.lacking} }
 
-type periodSlice struct {
-	figures *Summary // nil if the slice has nothing
+type periodMetricShard struct {
+	figures *Summary // nil if the metric shard has nothing
 	// reporters has each metric's, for each epoch of the period.
 	reporters map[Key][]reporters
 }
@@ -116,7 +116,7 @@ func (p *Period) Newborn() *Period {
 // Empty returns the period of one epoch with nothing in it.
 func Empty(epoch int64) *Period { return &Period{first: epoch, nodes: make([]attendance, 1)} }
 
-// Answered returns the period of a live answer's headline or of one of its stripes.
+// Answered returns the period of a live answer's headline or of one of its series shards.
 func Answered(total *Summary, expects Expectation) *Period {
 	expects.Stopped += total.Clones // They are expected beside their nodes, and owe nothing either.
 	a := attendanceOf(total, expects)
@@ -138,7 +138,7 @@ func Largest(first *Period, others ...*Period) (*Period, error) {
 			rivals[j] = p.slices[i].figures
 		}
 		s, from := larger(rivals...)
-		largest.slices[i] = periodSlice{s, map[Key][]reporters{}}
+		largest.slices[i] = periodMetricShard{s, map[Key][]reporters{}}
 		for key, j := range from {
 			largest.slices[i].reporters[key] = all[j].slices[i].reporters[key]
 		}
@@ -148,16 +148,16 @@ func Largest(first *Period, others ...*Period) (*Period, error) {
 
 func periodOf(s *Summary, a attendance, counted bool) *Period {
 	p := &Period{first: s.Epoch, nodes: []attendance{a}}
-	for i, part := range s.Vouched().Split(Slices) {
+	for i, part := range s.Vouched().Split(MetricShards) {
 		if part.isBlank() {
 			continue
 		}
-		slice := periodSlice{figures: &Summary{Head: spanHead(s.Epoch, s.Epoch)}, reporters: map[Key][]reporters{}}
-		slice.figures.gather([]*Summary{part}, plan{window: true, period: true})
+		shard := periodMetricShard{figures: &Summary{Head: spanHead(s.Epoch, s.Epoch)}, reporters: map[Key][]reporters{}}
+		shard.figures.gather([]*Summary{part}, plan{window: true, period: true})
 		for _, m := range part.Metrics {
-			slice.reporters[m.Key] = []reporters{{nodes: m.Nodes * oneIf(counted), whole: m.whole * oneIf(counted), incomplete: m.Incomplete}}
+			shard.reporters[m.Key] = []reporters{{nodes: m.Nodes * oneIf(counted), whole: m.whole * oneIf(counted), incomplete: m.Incomplete}}
 		}
-		p.slices[i] = slice
+		p.slices[i] = shard
 	}
 	return p
 }
@@ -166,7 +166,7 @@ func (s *Summary) isBlank() bool {
 	return s == nil || len(s.Metrics) == 0 && len(s.Dropped) == 0 && !s.MoreDropped
 }
 
-// spanHead returns the head of a period's or a window's slice, whose nodes are counted elsewhere.
+// spanHead returns the head of a period's or a window's metric shard, whose nodes are counted elsewhere.
 func spanHead(first, last int64) Head {
 	return Head{Prefix: ident.Fleet, FirstEpoch: first, Epoch: last, Epochs: int(last - first + 1)}
 }
@@ -184,16 +184,16 @@ func (p *Period) NodeEpochs() (n int64) {
 
 // Memory returns about how many bytes the period's figures take.
 func (p *Period) Memory() (bytes int) {
-	for _, slice := range p.slices {
-		if slice.figures != nil {
-			bytes += slice.figures.Memory()
+	for _, shard := range p.slices {
+		if shard.figures != nil {
+			bytes += shard.figures.Memory()
 		}
 	}
 	return bytes
 }
 
-// Has reports whether the period has anything in a slice.
-func (p *Period) Has(slice int) bool { return !p.slices[slice].figures.isBlank() }
+// Has reports whether the period has anything in a metric shard.
+func (p *Period) Has(shard int) bool { return !p.slices[shard].figures.isBlank() }
 
 // AddPeriods returns the sum of periods that have no reading in common, which the caller must prove: those of different
 // processes, of different epochs, or both. Its span runs from their first epoch to their last.
@@ -210,11 +210,11 @@ func addPeriods(parts []*Period, apart bool) (*Period, error) {
 		return nil, err
 	}
 	sum.coarse = slices.ContainsFunc(parts, func(p *Period) bool { return p.coarse })
-	sum.countReporters(func(slice int, key Key) []reporters {
+	sum.countReporters(func(shard int, key Key) []reporters {
 		if sum.coarse {
 			all := make([]reporters, 1)
 			for _, part := range parts {
-				r := part.bounds(slice, key)
+				r := part.bounds(shard, key)
 				r.whole *= oneIf(len(part.nodes) == len(sum.nodes))
 				addCounts(all, []reporters{r})
 			}
@@ -222,7 +222,7 @@ func addPeriods(parts []*Period, apart bool) (*Period, error) {
 		}
 		all := make([]reporters, len(sum.nodes))
 		for _, part := range parts {
-			addCounts(all[part.first-sum.first:], part.slices[slice].reporters[key])
+			addCounts(all[part.first-sum.first:], part.slices[shard].reporters[key])
 		}
 		return all
 	})
@@ -237,10 +237,10 @@ func JoinPeriods(parts ...*Period) (*Period, error) {
 		return nil, err
 	}
 	sum.coarse = true
-	sum.countReporters(func(slice int, key Key) []reporters {
+	sum.countReporters(func(shard int, key Key) []reporters {
 		all, epochs := reporters{whole: MaxNodes}, 0
 		for _, part := range parts {
-			all, epochs = all.over(part.bounds(slice, key)), epochs+len(part.nodes)
+			all, epochs = all.over(part.bounds(shard, key)), epochs+len(part.nodes)
 		}
 		all.whole *= oneIf(epochs == len(sum.nodes))
 		return []reporters{all}
@@ -253,8 +253,8 @@ func (r reporters) over(o reporters) reporters {
 }
 
 // bounds returns a metric's reporters as a coarse period has them.
-func (p *Period) bounds(slice int, key Key) reporters {
-	own := p.slices[slice].reporters[key]
+func (p *Period) bounds(shard int, key Key) reporters {
+	own := p.slices[shard].reporters[key]
 	if p.coarse && own != nil {
 		return own[0]
 	}
@@ -268,20 +268,20 @@ func (p *Period) bounds(slice int, key Key) reporters {
 }
 
 // reportersAt returns a metric's reporters in one epoch, or in a coarse period the worst that they may be.
-func (p *Period) reportersAt(slice int, key Key, epoch int64) reporters {
+func (p *Period) reportersAt(shard int, key Key, epoch int64) reporters {
 	if !p.coarse {
-		return at(p, p.slices[slice].reporters[key], epoch)
+		return at(p, p.slices[shard].reporters[key], epoch)
 	}
-	r, counted := p.bounds(slice, key), at(p, p.nodes, epoch).counted
+	r, counted := p.bounds(shard, key), at(p, p.nodes, epoch).counted
 	return reporters{nodes: min(r.nodes, counted), whole: min(max(r.whole, counted-r.lacking), counted), incomplete: min(r.incomplete, counted)}
 }
 
-func (p *Period) countReporters(count func(slice int, key Key) []reporters) {
+func (p *Period) countReporters(count func(shard int, key Key) []reporters) {
 	for i := range p.slices {
-		if slice := &p.slices[i]; slice.figures != nil {
-			slice.reporters = make(map[Key][]reporters, len(slice.figures.Metrics))
-			for j := range slice.figures.Metrics {
-				slice.reporters[slice.figures.Metrics[j].Key] = count(i, slice.figures.Metrics[j].Key)
+		if shard := &p.slices[i]; shard.figures != nil {
+			shard.reporters = make(map[Key][]reporters, len(shard.figures.Metrics))
+			for j := range shard.figures.Metrics {
+				shard.reporters[shard.figures.Metrics[j].Key] = count(i, shard.figures.Metrics[j].Key)
 			}
 		}
 	}
@@ -323,7 +323,7 @@ func addFigures(parts []*Period, apart bool) (*Period, error) {
 			}
 		}
 		var err error
-		if sum.slices[i].figures, err = addSlices(first, last, figures, how); err != nil {
+		if sum.slices[i].figures, err = addMetricShards(first, last, figures, how); err != nil {
 			return nil, err
 		}
 	}
@@ -333,8 +333,8 @@ func addFigures(parts []*Period, apart bool) (*Period, error) {
 	return sum, nil
 }
 
-// addSlices adds the same slice of periods or of windows. It returns nil for none.
-func addSlices(first, last int64, parts []*Summary, p plan) (*Summary, error) {
+// addMetricShards adds the same metric shard of periods or of windows. It returns nil for none.
+func addMetricShards(first, last int64, parts []*Summary, p plan) (*Summary, error) {
 	if len(parts) == 0 {
 		return nil, nil
 	}
@@ -361,8 +361,8 @@ func addCounts[T any, P counts[T]](sum, more []T) {
 	}
 }
 
-// Slice returns the period with only the metrics of one slice. It still counts all its processes. Only slice 0 has the covers.
-func (p *Period) Slice(i int) *Period {
+// MetricShard returns the period with only the metrics of one metric shard. It still counts all its processes. Only shard 0 has the covers.
+func (p *Period) MetricShard(i int) *Period {
 	part := &Period{first: p.first, nodes: p.nodes, coarse: p.coarse}
 	if part.slices[i] = p.slices[i]; i == 0 {
 		part.covers, part.debtors = p.covers, p.debtors
@@ -383,9 +383,9 @@ func (p *Period) Regional() *Period {
 // Anonymous returns the period with no node known by name, as sums of several regions are.
 func (p *Period) Anonymous() *Period {
 	plain := *p
-	for i, slice := range p.slices {
-		if slice.figures != nil {
-			s := slice.figures.Select(Named(nil))
+	for i, shard := range p.slices {
+		if shard.figures != nil {
+			s := shard.figures.Select(Named(nil))
 			for j := range s.Metrics {
 				s.Metrics[j].ranking = nil
 			}

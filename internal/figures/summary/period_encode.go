@@ -9,15 +9,17 @@ import (
 	"peerstat/internal/base/wire"
 )
 
-// A period and a window are each a section that counts nodes, a mask of the slices that follow, and two sections for each
+// A period and a window are each a section that counts nodes, a mask of the metric shards that follow, and two sections for each
 // of those: its summary, and what is known of each metric's nodes. A reader ignores what follows its own fields in a section.
 
-// Slices' summaries have nearly the same head, so each opens with how many bytes, up to maxShared, it shares with the one before.
+// Metric shards' summaries have nearly the same head, so each opens with how many bytes, up to maxShared, it shares with the one before.
 // The first follows the usual head for its span.
 const maxShared = 64
 
-// blankSlice returns the encoding that stands before the first slice.
-func blankSlice(first, last int64) []byte { return (&Summary{Head: spanHead(first, last)}).Append(nil) }
+// blankMetricShard returns the encoding that stands before the first metric shard.
+func blankMetricShard(first, last int64) []byte {
+	return (&Summary{Head: spanHead(first, last)}).Append(nil)
+}
 
 // maxReporters bounds the metrics times the epochs of a decoded period, which its encoding hides.
 const maxReporters = 1 << 23
@@ -27,7 +29,7 @@ func (p *Period) Append(b []byte) []byte {
 	head := wire.AppendInt(binary.AppendVarint(nil, p.first), len(p.nodes)<<2|oneIf(p.covers != nil)<<1|oneIf(p.coarse))
 	b = wire.AppendBytes(b, appendDebtors(appendCovers(appendCounts(head, p.nodes), p.covers), p.debtors))
 	usual := p.usualReporters()
-	return appendSlices(b, blankSlice(p.Span()), func(i int) *Summary { return p.slices[i].figures }, func(b []byte, i int, m *Metric) []byte {
+	return appendMetricShards(b, blankMetricShard(p.Span()), func(i int) *Summary { return p.slices[i].figures }, func(b []byte, i int, m *Metric) []byte {
 		own := p.slices[i].reporters[m.Key]
 		if slices.Equal(own, usual) {
 			return wire.AppendBool(b, false)
@@ -79,7 +81,7 @@ func (wanted Wanted) Period(b []byte) (*Period, error) {
 	for i := range p.slices {
 		p.slices[i].reporters = map[Key][]reporters{}
 	}
-	figures, err := readSlices(r, blankSlice(p.Span()), wanted, func(r *wire.Reader, i int, m *Metric) {
+	figures, err := readMetricShards(r, blankMetricShard(p.Span()), wanted, func(r *wire.Reader, i int, m *Metric) {
 		p.slices[i].reporters[m.Key] = usual
 		if room -= len(usual); room < 0 {
 			r.Fail("too many metrics for so many epochs")
@@ -139,14 +141,14 @@ func readCounts[T any, P counts[T]](r *wire.Reader, epochs int) []T {
 	return all
 }
 
-// Slices repeat each other's labels, so they share a dictionary. Their mask then has the bit sharesLabels.
-const sharesLabels = 1 << Slices
+// Metric shards repeat each other's labels, so they share a dictionary. Their mask then has the bit sharesLabels.
+const sharesLabels = 1 << MetricShards
 
-// maxSharedLabels bounds the text of the series that do. Slices are held to their ceilings one by one, and
+// maxSharedLabels bounds the text of the series that do. Metric shards are held to their ceilings one by one, and
 // a label may take two bytes more in a larger dictionary.
 const maxSharedLabels = 256 << 10
 
-// sharedDictionary returns that of some slices, or nil if each is to have its own.
+// sharedDictionary returns that of some metric shards, or nil if each is to have its own.
 func sharedDictionary(all []*Summary) *pairWriter {
 	if len(all) < 2 {
 		return nil
@@ -163,9 +165,9 @@ func sharedDictionary(all []*Summary) *pairWriter {
 	return newPairWriter(all...)
 }
 
-func appendSlices(b, last []byte, figures func(slice int) *Summary, appendNodes func(b []byte, slice int, m *Metric) []byte) []byte {
-	mask, all := 0, make([]*Summary, 0, Slices)
-	for i := range Slices {
+func appendMetricShards(b, last []byte, figures func(metricShard int) *Summary, appendNodes func(b []byte, metricShard int, m *Metric) []byte) []byte {
+	mask, all := 0, make([]*Summary, 0, MetricShards)
+	for i := range MetricShards {
 		if s := figures(i); !s.isBlank() {
 			mask, all = mask|1<<i, append(all, s)
 		}
@@ -176,7 +178,7 @@ func appendSlices(b, last []byte, figures func(slice int) *Summary, appendNodes 
 	if pairs.hasPairs() {
 		b, encode = pairs.appendPairs(b), func(s *Summary, b []byte) []byte { return s.appendWith(b, pairs, 0) }
 	}
-	for i := range Slices {
+	for i := range MetricShards {
 		if s := figures(i); !s.isBlank() {
 			var nodes []byte
 			for j := range s.Metrics {
@@ -195,13 +197,13 @@ func appendSlices(b, last []byte, figures func(slice int) *Summary, appendNodes 
 	return b
 }
 
-func readSlices(r *wire.Reader, head []byte, wanted Wanted, readNodes func(r *wire.Reader, slice int, m *Metric)) (figures [Slices]*Summary, err error) {
-	mask, needed, pairs := r.Int(2*sharesLabels-1), SlicesOf(wanted.Names), newPairReader()
+func readMetricShards(r *wire.Reader, head []byte, wanted Wanted, readNodes func(r *wire.Reader, metricShard int, m *Metric)) (figures [MetricShards]*Summary, err error) {
+	mask, needed, pairs := r.Int(2*sharesLabels-1), MetricShardsOf(wanted.Names), newPairReader()
 	defer pairs.release()
 	if mask&sharesLabels != 0 {
 		pairs.readPairs(r)
 	}
-	for i := range Slices {
+	for i := range MetricShards {
 		if mask&(1<<i) == 0 {
 			continue
 		}
@@ -215,7 +217,7 @@ func readSlices(r *wire.Reader, head []byte, wanted Wanted, readNodes func(r *wi
 			return figures, err
 		}
 		for j := range s.Metrics {
-			if readNodes(nodes, i, &s.Metrics[j]); StripeOf(s.Metrics[j].Name, Slices) != i {
+			if readNodes(nodes, i, &s.Metrics[j]); ShardOf(s.Metrics[j].Name, MetricShards) != i {
 				nodes.Fail("a metric in the wrong slice")
 			}
 		}
@@ -233,13 +235,13 @@ func readSlices(r *wire.Reader, head []byte, wanted Wanted, readNodes func(r *wi
 	return figures, r.Err()
 }
 
-// SlicesOf returns the slices that hold the metrics of some names, in order, or all slices for no name.
-func SlicesOf(names []string) (wanted []int) {
-	var has [Slices]bool
+// MetricShardsOf returns the metric shards that hold the metrics of some names, in order, or all shards for no name.
+func MetricShardsOf(names []string) (wanted []int) {
+	var has [MetricShards]bool
 	for _, name := range names {
-		has[StripeOf(name, Slices)] = true
+		has[ShardOf(name, MetricShards)] = true
 	}
-	for i := range Slices {
+	for i := range MetricShards {
 		if has[i] || len(names) == 0 {
 			wanted = append(wanted, i)
 		}
@@ -275,7 +277,7 @@ func (w *Window) Append(b []byte) []byte {
 	if w.hasDebts() {
 		head = w.appendDebts(head)
 	}
-	return appendSlices(wire.AppendBytes(b, head), blankSlice(w.First, w.Last()), func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
+	return appendMetricShards(wire.AppendBytes(b, head), blankMetricShard(w.First, w.Last()), func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
 		share := w.lowest[m.Key]
 		return binary.AppendVarint(binary.AppendVarint(b, int64(share.Whole-m.whole)), int64(w.MostExpected-share.Expected))
 	})
@@ -318,7 +320,7 @@ func (wanted Wanted) Window(b []byte) (*Window, error) {
 		return nil, head.Err()
 	}
 	var err error
-	w.slices, err = readSlices(r, blankSlice(w.First, w.Last()), wanted, func(r *wire.Reader, _ int, m *Metric) {
+	w.slices, err = readMetricShards(r, blankMetricShard(w.First, w.Last()), wanted, func(r *wire.Reader, _ int, m *Metric) {
 		share := Coverage{Whole: m.whole + int(r.Varint()), Expected: w.MostExpected - int(r.Varint())}
 		if w.lowest[m.Key] = share; min(share.Whole, share.Expected) < 0 || max(share.Whole, share.Expected) > MaxNodes {
 			r.Fail("bad coverage")

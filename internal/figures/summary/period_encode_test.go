@@ -9,7 +9,7 @@ import (
 	"peerstat/internal/figures/summary"
 )
 
-func TestAMinutesSlicesSpellEachLabelOnce(t *testing.T) {
+func TestAMinutesMetricShardsSpellEachLabelOnce(t *testing.T) {
 	for _, routes := range []int{20, 300} { // The larger has too many to share them.
 		var writes []*summary.Batch
 		for i := range 16 * routes {

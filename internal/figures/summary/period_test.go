@@ -9,7 +9,7 @@ import (
 	"peerstat/internal/figures/summary"
 )
 
-// addPeriods adds periods as keepers do, through their encoding.
+// addPeriods adds periods as replicas do, through their encoding.
 func addPeriods(tb testing.TB, parts ...*summary.Period) *summary.Period {
 	tb.Helper()
 	sum, err := summary.AddPeriods(parts...)
@@ -75,8 +75,8 @@ func minute(tb testing.TB, first int64, own, live func(node, epoch int) bool) (*
 			if err != nil {
 				tb.Fatal(err)
 			}
-			stripes := total.Split(2)
-			answer, err := summary.Largest(summary.Answered(total.Headline(summary.Names{}), four), summary.Answered(stripes[0], four), summary.Answered(stripes[1], four))
+			shards := total.Split(2)
+			answer, err := summary.Largest(summary.Answered(total.Headline(summary.Names{}), four), summary.Answered(shards[0], four), summary.Answered(shards[1], four))
 			if err != nil {
 				tb.Fatal(err)
 			}

@@ -113,8 +113,8 @@ func (s *Summary) inQuarter(quarter int) *Summary {
 // InQuarter returns the period with counters that say that all of them lies in one quarter of their hour.
 func (p *Period) InQuarter(quarter int) *Period {
 	placed := *p
-	for i, slice := range p.slices {
-		placed.slices[i].figures = slice.figures.inQuarter(quarter)
+	for i, shard := range p.slices {
+		placed.slices[i].figures = shard.figures.inQuarter(quarter)
 	}
 	return &placed
 }
@@ -141,10 +141,10 @@ func (p *Period) Cut(c Cut) (*Period, bool) {
 	if p.covers != nil {
 		part.covers = p.covers[from:to]
 	}
-	for i, slice := range p.slices {
-		figures, ok := slice.figures.cut(Cut{c.From, c.To, first, last})
-		part.slices[i], isExact = periodSlice{figures, map[Key][]reporters{}}, isExact && ok
-		for key, counts := range slice.reporters {
+	for i, shard := range p.slices {
+		figures, ok := shard.figures.cut(Cut{c.From, c.To, first, last})
+		part.slices[i], isExact = periodMetricShard{figures, map[Key][]reporters{}}, isExact && ok
+		for key, counts := range shard.reporters {
 			if !p.coarse {
 				counts = counts[from:to]
 			}
@@ -229,7 +229,7 @@ func foldsWithin(folds []fold, most uint128) (within []fold) {
 	return within
 }
 
-// encodeAmounts returns those of a slice's counters, or nil if none has any. Each metric gives how many it has skipped since the last.
+// encodeAmounts returns those of a metric shard's counters, or nil if none has any. Each metric gives how many it has skipped since the last.
 // Each series gives its amounts in order, up to the one that leaves nothing, and never the last.
 func encodeAmounts(s *Summary) (b []byte) {
 	next := 0

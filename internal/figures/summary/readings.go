@@ -33,7 +33,7 @@ type Readings struct {
 const maxDoubted = 1 << 12
 
 // labelsPerSecond bounds the labels of a node's exact series of one kind, counted series by series, for each second of an epoch.
-// Each is encoded and decoded several times after the close, and more would cost their stripe's other metrics the live answer.
+// Each is encoded and decoded several times after the close, and more would cost their series shard's other metrics the live answer.
 const labelsPerSecond = 150_000
 
 // usage is what one kind's metrics take of the node's limits.

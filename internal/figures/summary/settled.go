@@ -14,7 +14,7 @@ import (
 // knows its epochs apart, so it adds up only with windows of other epochs. It is immutable.
 type Window struct {
 	Census
-	slices [Slices]*Summary // nil where a slice has nothing
+	slices [MetricShards]*Summary // nil where a metric shard has nothing
 	lowest map[Key]Coverage
 }
 
@@ -83,9 +83,9 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 		}
 		return lacked(epoch, e)
 	})
-	for slice := range w.slices {
-		s, from := fuller(sides[0].slices[slice].figures, sides[1].slices[slice].figures)
-		if w.slices[slice] = s; s == nil {
+	for shard := range w.slices {
+		s, from := fuller(sides[0].slices[shard].figures, sides[1].slices[shard].figures)
+		if w.slices[shard] = s; s == nil {
 			continue
 		}
 		s.Head = spanHead(first, last)
@@ -96,9 +96,9 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 			m.senders.marks, m.dated = "", m.dated.settle(sides[0], counter, last)
 			w.lowest[m.Key] = m.countNodes(len(expected), func(i int) (reporters, int, bool) {
 				epoch := first + int64(i)
-				r := side.reportersAt(slice, m.Key, epoch)
+				r := side.reportersAt(shard, m.Key, epoch)
 				// A live answer has found the nodes that took the same sender's input.
-				if more := sides[1].reportersAt(slice, m.Key, epoch).incomplete - r.incomplete; more > 0 {
+				if more := sides[1].reportersAt(shard, m.Key, epoch).incomplete - r.incomplete; more > 0 {
 					r.incomplete, r.whole = r.incomplete+more, max(r.whole-more, 0)
 				}
 				if m.senders.shared { // Own rows find them across a cut too, but not in which epochs.
@@ -244,7 +244,7 @@ func JoinWindows(first, last int64, parts ...*Window) (*Window, error) {
 				figures = append(figures, part.slices[i])
 			}
 		}
-		s, err := addSlices(first, last, figures, plan{fleet: true, window: true})
+		s, err := addMetricShards(first, last, figures, plan{fleet: true, window: true})
 		if err != nil {
 			return nil, err
 		}
@@ -255,14 +255,14 @@ func JoinWindows(first, last int64, parts ...*Window) (*Window, error) {
 	return w, nil
 }
 
-// countOver gives the metrics of one slice the counts of their worst part, of those that count any node.
-func (w *Window) countOver(parts []*Window, slice int) {
-	for j := range w.slices[slice].Metrics {
-		m := &w.slices[slice].Metrics[j]
+// countOver gives the metrics of one metric shard the counts of their worst part, of those that count any node.
+func (w *Window) countOver(parts []*Window, shard int) {
+	for j := range w.slices[shard].Metrics {
+		m := &w.slices[shard].Metrics[j]
 		whole, lowest := m.Nodes*oneIf(w.CountsNodes()), Coverage{}
 		filled, next := dated{}, w.First
 		for _, part := range parts {
-			share := cmp.Or(part.slices[slice], new(Summary)).Metric(m.Kind, m.Name)
+			share := cmp.Or(part.slices[shard], new(Summary)).Metric(m.Kind, m.Name)
 			if filled = filled.then(dated{}, int(part.First-next)); share == nil {
 				filled = filled.then(dated{}, part.Missing)
 			} else {
@@ -281,11 +281,11 @@ func (w *Window) countOver(parts []*Window, slice int) {
 	}
 }
 
-// WithSlice returns the window with one slice of another of its span, whose census counts only the nodes with metrics in that slice.
-func (w *Window) WithSlice(slice int, other *Window) *Window {
+// WithMetricShard returns the window with one metric shard of another of its span, whose census counts only the nodes with metrics in that shard.
+func (w *Window) WithMetricShard(shard int, other *Window) *Window {
 	other = other.Within(w.Census)
 	both := &Window{Census: w.Census, slices: w.slices, lowest: map[Key]Coverage{}}
-	both.slices[slice] = other.slices[slice]
+	both.slices[shard] = other.slices[shard]
 	maps.Copy(both.lowest, w.lowest)
 	maps.Copy(both.lowest, other.lowest)
 	return both
@@ -320,7 +320,7 @@ func (w *Window) AddRegions(regions ...*Window) (sum *Window, short bool, err er
 				figures = append(figures, region.slices[i])
 			}
 		}
-		if sum.slices[i], err = addSlices(w.First, w.Last(), figures, plan{fleet: true, window: true, apart: true}); err != nil {
+		if sum.slices[i], err = addMetricShards(w.First, w.Last(), figures, plan{fleet: true, window: true, apart: true}); err != nil {
 			return nil, false, err
 		}
 		for _, whole := range cmp.Or(own, new(Summary)).Metrics {
@@ -333,16 +333,16 @@ func (w *Window) AddRegions(regions ...*Window) (sum *Window, short bool, err er
 	return sum, short, nil
 }
 
-// WindowOf returns the window that Over has added up, in a summary for its headline and one for each stripe. A metric is
+// WindowOf returns the window that Over has added up, in a summary for its headline and one for each series shard. A metric is
 // taken from the first that has it. Lowest may have any metric's coverage, and the others' is over the most expected.
 func WindowOf(c Census, lowest map[Key]Coverage, summaries ...*Summary) *Window {
-	w, parts := &Window{Census: c, lowest: map[Key]Coverage{}}, [Slices][]*Summary{}
+	w, parts := &Window{Census: c, lowest: map[Key]Coverage{}}, [MetricShards][]*Summary{}
 	for _, s := range summaries {
 		rest := s.Vouched().Select(func(k Key) bool { _, has := w.lowest[k]; return !has })
 		for _, m := range rest.Metrics {
 			w.lowest[m.Key] = cmp.Or(lowest[m.Key], Coverage{m.whole, max(c.MostExpected, 1)})
 		}
-		for i, part := range rest.Split(Slices) {
+		for i, part := range rest.Split(MetricShards) {
 			if !part.isBlank() {
 				parts[i] = append(parts[i], part)
 			}
@@ -408,7 +408,7 @@ func (w *Window) each(change func(*Summary) *Summary) *Window {
 	return &changed
 }
 
-// Summaries returns the window's figures as those of a cluster: a summary with no metric, and then the slices that have any.
+// Summaries returns the window's figures as those of a cluster: a summary with no metric, and then the metric shards that have any.
 // Each counts the nodes of the census.
 func (w *Window) Summaries(cluster ident.Prefix) []*Summary {
 	head := spanHead(w.First, w.Last())
@@ -416,8 +416,8 @@ func (w *Window) Summaries(cluster ident.Prefix) []*Summary {
 	all := []*Summary{{Head: head}}
 	for _, s := range w.slices {
 		if !s.isBlank() {
-			slice := *s
-			slice.Head, all = head, append(all, &slice)
+			shard := *s
+			shard.Head, all = head, append(all, &shard)
 		}
 	}
 	return all

@@ -27,8 +27,8 @@ func (s *Sides) Note(answers ...*Period) {
 		live, own := p.nodes[0], at(s.own, s.own.nodes, p.first)
 		fewest, expected = min(fewest, live.counted), max(expected, live.Nodes, own.Nodes)
 		countsMore := live.counted > own.counted || live.counted-live.incomplete > own.counted-own.incomplete
-		for i, slice := range p.slices {
-			for key := range slice.reporters {
+		for i, shard := range p.slices {
+			for key := range shard.reporters {
 				theirs, ours := p.reportersAt(i, key, p.first), s.own.reportersAt(i, key, p.first)
 				more := countsMore && (theirs.nodes > ours.nodes || theirs.whole > ours.whole)
 				if live.counted > widest[key] || live.counted == widest[key] && !more {
@@ -49,9 +49,9 @@ func (s *Sides) Trim(live *Period) *Period {
 		return live
 	}
 	trimmed := *live
-	for i, slice := range live.slices {
-		if own := s.own.slices[i].figures; own != nil && slice.figures != nil {
-			trimmed.slices[i].figures = slice.figures.Select(func(k Key) bool { return s.lacking[k] || own.Metric(k.Kind, k.Name) == nil })
+	for i, shard := range live.slices {
+		if own := s.own.slices[i].figures; own != nil && shard.figures != nil {
+			trimmed.slices[i].figures = shard.figures.Select(func(k Key) bool { return s.lacking[k] || own.Metric(k.Kind, k.Name) == nil })
 		}
 	}
 	return &trimmed

@@ -20,11 +20,11 @@ func TestAHeadlineHoldsOnlyWhatNoNodeLabels(t *testing.T) {
 	}
 	first, second := leaves[0].Headline(summary.Names{}), leaves[1].Headline(summary.Names{})
 	total := tree{TB: t}.fleet([]*summary.Summary{first, second})
-	if first.Stripes != 0 || second.Stripes != 1 || total.Stripes != 1 || leaves[1].Stripes != 0 {
-		t.Errorf("stripes are %d, %d and %d", first.Stripes, second.Stripes, total.Stripes)
+	if first.SeriesShards != 0 || second.SeriesShards != 1 || total.SeriesShards != 1 || leaves[1].SeriesShards != 0 {
+		t.Errorf("series shards are %d, %d and %d", first.SeriesShards, second.SeriesShards, total.SeriesShards)
 	}
 	for name, want := range map[string]summary.Place{
-		"all": summary.Held, "mixed": summary.InStripe, "labelled": summary.InStripe, "nobody's": summary.Unreported,
+		"all": summary.Held, "mixed": summary.InSeriesShard, "labelled": summary.InSeriesShard, "nobody's": summary.Unreported,
 	} {
 		if got := total.Locate(counter(name)); got != want {
 			t.Errorf("%s is in place %d, want %d", name, got, want)
@@ -32,15 +32,15 @@ func TestAHeadlineHoldsOnlyWhatNoNodeLabels(t *testing.T) {
 	}
 	sums := map[string]float64{}
 	for i := range 4 {
-		stripe := tree{TB: t}.fleet([]*summary.Summary{leaves[0].Stripe(i, 4), leaves[1].Split(4)[i]})
-		for _, m := range stripe.Metrics {
-			if sums[m.Name] += m.Sum(); summary.StripeOf(m.Name, 4) != i || stripe.Fingerprint != total.Fingerprint {
-				t.Errorf("%s is in stripe %d", m.Key, i)
+		shard := tree{TB: t}.fleet([]*summary.Summary{leaves[0].SeriesShard(i, 4), leaves[1].Split(4)[i]})
+		for _, m := range shard.Metrics {
+			if sums[m.Name] += m.Sum(); summary.ShardOf(m.Name, 4) != i || shard.Fingerprint != total.Fingerprint {
+				t.Errorf("%s is in series shard %d", m.Key, i)
 			}
 		}
 	}
 	if got := fmt.Sprint(sums); got != "map[all:2 labelled:5 mixed:3]" {
-		t.Errorf("the stripes hold %s", got)
+		t.Errorf("the series shards hold %s", got)
 	}
 }
 
@@ -86,7 +86,7 @@ func TestARefusedNameIsIncompleteWhereOthersTookIt(t *testing.T) {
 	}
 }
 
-// The parents that merge a stripe do not know the last answer's names, so the nodes tell them.
+// The parents that merge a series shard do not know the last answer's names, so the nodes tell them.
 func TestStrayNamesPushNothingOutOfAMerge(t *testing.T) {
 	summary.SetBudgets(t, 200, 300)
 	var leaves []*summary.Summary
@@ -138,7 +138,7 @@ func TestSelectingAndExtendingCommute(t *testing.T) {
 	day := newLabelledDay(t, 10_000)
 	base := tree{TB: t}.fleet(day.leaves(0, 20))
 	more := tree{TB: t}.fleet(day.leaves(20, 22))
-	keep := func(key summary.Key) bool { return summary.StripeOf(key.Name, 2) == 0 }
+	keep := func(key summary.Key) bool { return summary.ShardOf(key.Name, 2) == 0 }
 	extend := func(base, more *summary.Summary) *summary.Summary {
 		s, err := summary.Extend(base, summary.Part{Onto: base.Fingerprint, Summary: more})
 		if err != nil {

@@ -2,7 +2,7 @@
 // one rule by which such knowledge is combined.
 //
 // A node adds each Batch to its Readings and at the close freezes them into a
-// Summary of itself, which it splits into a headline and stripes. Merge adds summaries
+// Summary of itself, which it splits into a headline and series shards. Merge adds summaries
 // only when their clusters are disjoint, so no node is ever counted twice or in part.
 // In every Summary a metric covers each counted node that reported it, or says that
 // it is incomplete, or is absent; Locate tells why.
@@ -66,9 +66,9 @@ type Head struct {
 	Clocks  Clocks
 	Lots    Lots
 	Samples Samples
-	// Stripes is the number of stripes that the nodes propose: a power of two, or 0 if
+	// SeriesShards is the number of series shards that the nodes propose: a power of two, or 0 if
 	// the headline holds everything. A merge takes the highest.
-	Stripes int
+	SeriesShards int
 	// Fingerprint is the sum of the counted nodes' marks.
 	Fingerprint uint64
 	// Epochs is how many epochs a window adds up, from FirstEpoch to Epoch. Both are 0
@@ -87,7 +87,7 @@ type Summary struct {
 	Dropped     []Key
 	MoreDropped bool
 
-	headline bool        // what it lacks is in the stripes
+	headline bool        // what it lacks is in the series shards
 	cuts     []cut       // which metrics it may have left out: one for each kind, or none at all
 	refusers map[Key]int // how many nodes refused each of Dropped
 }

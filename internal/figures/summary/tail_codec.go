@@ -114,7 +114,7 @@ func (d *decoder) readTop(m *Metric) {
 	}
 }
 
-// needsTails is true of any window, so that the heads of its slices are alike.
+// needsTails is true of any window, so that the heads of its metric shards are alike.
 func (e *encoder) needsTails() bool {
 	return e.summary.Epochs > 0 || slices.ContainsFunc(e.summary.Metrics, func(m Metric) bool {
 		return m.ranking != nil && !e.listsTop(&m) || slices.ContainsFunc(m.folds, func(f fold) bool { return len(f.tail) > 0 })

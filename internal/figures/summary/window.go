@@ -34,7 +34,7 @@ func Over(summaries ...*Summary) (*Summary, error) {
 			return nil, fmt.Errorf("cannot add epoch %d to a window twice", p.firstEpoch())
 		}
 		s.Epochs += max(p.Epochs, 1)
-		s.Feeding, s.Incomplete, s.Stripes = min(s.Feeding, p.Feeding), max(s.Incomplete, p.Incomplete), max(s.Stripes, p.Stripes)
+		s.Feeding, s.Incomplete, s.SeriesShards = min(s.Feeding, p.Feeding), max(s.Incomplete, p.Incomplete), max(s.SeriesShards, p.SeriesShards)
 		s.headline = s.headline && p.headline
 	}
 	if err := checkWeights(parts); err != nil {

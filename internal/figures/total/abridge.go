@@ -60,7 +60,7 @@ func (t *Total) Cut() (nodes int) {
 	return nodes
 }
 
-// Hubs returns, by name, the regions in which every node that has the total has contacts. So roots and holders are drawn from them.
+// Hubs returns, by name, the regions in which every node that has the total has contacts. So roots and replicas are drawn from them.
 // They are all the regions, or those of an abridged total that are largest and present.
 func (t *Total) Hubs() []Region {
 	if !t.IsAbridged() {

@@ -28,7 +28,7 @@ type Count struct {
 	Replaced int
 	// Held is for how many of a majority's totals Expected has been more than the names that are known, or zero.
 	Held int
-	// Churn is for how many epochs a region of several blocks has had nodes that are stopped or departed, up to an hour.
+	// Churn is for how many epochs a region of several roster shards has had nodes that are stopped or departed, up to an hour.
 	Churn int
 	// Fingerprint is a sum over the keys of the expected nodes. It is zero in most totals, which leave it as it was.
 	Fingerprint int

@@ -64,7 +64,7 @@ type Store struct {
 	gathering *time.Timer
 	// waitingSince is no later than the oldest unwritten change.
 	waitingSince time.Time
-	// behind lasts until a write succeeds. Otherwise a node with a full disk would be a keeper again as soon as it had given its rows away.
+	// behind lasts until a write succeeds. Otherwise a node with a full disk would be a replica again as soon as it had given its rows away.
 	behind bool
 }
 

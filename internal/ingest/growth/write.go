@@ -21,10 +21,10 @@ type Write struct {
 	// Input is told to the node for the gauges from which Rules may have dropped a label.
 	Input summary.Input
 	Rules relabel.Rules
-	// Memo, if not nil, is logged with the last of the readings.
-	Memo []byte
-	// PartMemo, if not nil, returns the memo of the readings so far. Spill logs it with them.
-	PartMemo func() []byte
+	// BatchCheckpoint, if not nil, is logged with the last of the readings.
+	BatchCheckpoint []byte
+	// PartBatchCheckpoint, if not nil, returns the batch checkpoint of the readings so far. Spill logs it with them.
+	PartBatchCheckpoint func() []byte
 
 	rounder *Rounder
 	metrics []*Metric
@@ -213,7 +213,7 @@ func (w *Write) Record() (api.Receipt, error) {
 		m.finish()
 	}
 	defer release(w.metrics)
-	return w.record(w.metrics, w.Memo)
+	return w.record(w.metrics, w.BatchCheckpoint)
 }
 
 func release(metrics []*Metric) {
@@ -227,9 +227,9 @@ func (w *Write) record(metrics []*Metric, note []byte) (api.Receipt, error) {
 	for _, m := range metrics {
 		all = m.appendBatches(all)
 	}
-	memo := &summary.Batch{Memo: note}
+	batchCheckpoint := &summary.Batch{BatchCheckpoint: note}
 	if note != nil {
-		all = append(all, memo)
+		all = append(all, batchCheckpoint)
 	}
 	if len(all) == 0 {
 		return api.Receipt{Counted: true}, nil
@@ -245,7 +245,7 @@ func (w *Write) record(metrics []*Metric, note []byte) (api.Receipt, error) {
 		}
 	}
 	if note != nil {
-		return w.Sink.Record(nil, memo)
+		return w.Sink.Record(nil, batchCheckpoint)
 	}
 	return receipt, nil
 }
@@ -268,21 +268,21 @@ func (m *Metric) record() (api.Receipt, error) {
 	return receipt, nil
 }
 
-// Spill records the histograms that have been added so far, if they take much memory. A memo covers the counters too, so those go with it.
+// Spill records the histograms that have been added so far, if they take much memory. A batch checkpoint covers the counters too, so those go with it.
 func (w *Write) Spill() {
 	if w.histogramBytes < spillBytes {
 		return
 	}
 	w.histogramBytes = 0
 	part := slices.DeleteFunc(slices.Clone(w.metrics), func(m *Metric) bool {
-		return m.readings == 0 || m.Kind == summary.Gauge || m.Kind != summary.Histogram && w.PartMemo == nil
+		return m.readings == 0 || m.Kind == summary.Gauge || m.Kind != summary.Histogram && w.PartBatchCheckpoint == nil
 	})
-	var memo []byte
-	if w.PartMemo != nil {
-		memo = w.PartMemo()
+	var batchCheckpoint []byte
+	if w.PartBatchCheckpoint != nil {
+		batchCheckpoint = w.PartBatchCheckpoint()
 	}
 	defer release(part)
-	if receipt, err := w.record(part, memo); err != nil || !receipt.Counted {
+	if receipt, err := w.record(part, batchCheckpoint); err != nil || !receipt.Counted {
 		for _, m := range part {
 			m.Refuse(m.readings, cmp.Or(err, errors.New(receipt.Reason)))
 		}

@@ -454,10 +454,10 @@ func TestLateGrowthMakesNoEpochTooHigh(t *testing.T) {
 	}
 	restart.restart(103, func(*Config) {})
 	crash.do(103, func(r *rig) {
-		note := <-r.notes
+		note := <-r.checkpoints
 		r.start()
 		r.Recall(note)
-		r.Recover(&books{memos: r.sink.memos})
+		r.Recover(&books{batchCheckpoints: r.sink.batchCheckpoints})
 	})
 	stall.do(108, func(r *rig) {
 		r.sink.stall = func() { r.clock += 2 * time.Second }
@@ -504,7 +504,7 @@ func TestARepeatIsKnownAfterAStopThatIsTooLongForTheTotals(t *testing.T) {
 	s.post(3, report)
 	s.do(5, func(r *rig) {
 		r.stop()
-		note := <-r.Notes()
+		note := <-r.Checkpoints()
 		r.start()
 		r.Recall(note)
 	})

@@ -85,7 +85,7 @@ func (e *export) setGauge(r *reading) {
 	s.value, s.contested = p.Value, how < follows && len(sender.series[r.id]) > 1 || isRetry && s.contested
 	e.set(r.id, s)
 	if e.holdsLater(s) {
-		e.noteAtOnce(s)
+		e.checkpointAtOnce(s)
 	}
 }
 

@@ -159,7 +159,7 @@ func (e *export) lead(s *series, r *reading, p piece, usual time.Duration) {
 		sender.sharedUntil = e.now + sender.patience(e.cfg.Epoch)
 	}
 	repeats := func(earlier time.Duration) bool { return span > 0 && (span-earlier).Abs() <= span/50 }
-	sender.hasTimer = sender.hasTimer || repeats(l.at-l.from) || repeats(sender.notedInterval)
+	sender.hasTimer = sender.hasTimer || repeats(l.at-l.from) || repeats(sender.checkpointedInterval)
 	if !e.queueBehind(s, p) {
 		e.catchUp(s, r, p, usual+max(l.wait, l.lastWait))
 	}

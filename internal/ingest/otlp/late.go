@@ -95,7 +95,7 @@ func (e *export) withoutExcess(s *series, r *reading, p piece, isMisdated bool) 
 		room = p.to - max(p.from, s.at)
 	}
 	if l.isLedBy(p.to) || l.at == p.from && span > 0 {
-		usual, lateBy := s.sender.notedInterval, e.now-p.to
+		usual, lateBy := s.sender.checkpointedInterval, e.now-p.to
 		if l.at > l.from { // A base has no span.
 			usual, lateBy = l.at-l.from, max(lateBy, e.now-l.heard-span)
 		} else if s.sender.feeding {
@@ -177,12 +177,12 @@ func (e *export) oweOvertaken(r *reading, p piece) {
 	e.owe(r.ref, p.delayed(min(delay, e.open.closes-p.to)))
 }
 
-// owe sets growth aside for the epochs of a span, by this node's clock. Until it is paid, the log's memos keep it.
+// owe sets growth aside for the epochs of a span, by this node's clock. Until it is paid, the log's batch checkpoints keep it.
 func (e entry) owe(ref *summary.Ref, p piece) {
 	if p.Value > 0 {
 		e.debts++
 		d := debt{e.debts, ref, []piece{p}}
-		e.owed[d.number], e.memo.debts = d, append(e.memo.debts, d)
+		e.owed[d.number], e.batchCheckpoint.debts = d, append(e.batchCheckpoint.debts, d)
 	}
 }
 
@@ -215,7 +215,7 @@ func (r *Receiver) payOwed() {
 
 // pay records what some debts have up to a time as of another, and reports whether that is done with.
 func (r *Receiver) pay(numbers []uint64, at, until time.Duration) bool {
-	e := entry{Receiver: r, write: growth.NewWrite(r.sink.Backdated(at), r.rounder), memo: new(memo), now: r.now()}
+	e := entry{Receiver: r, write: growth.NewWrite(r.sink.Backdated(at), r.rounder), batchCheckpoint: new(batchCheckpoint), now: r.now()}
 	splitters := map[summary.Key]*growth.Splitter{}
 	from, to := clock.Never, time.Duration(0)
 	for _, number := range numbers {
@@ -230,7 +230,7 @@ func (r *Receiver) pay(numbers []uint64, at, until time.Duration) bool {
 			isDue, from, to = true, min(from, p.from, p.to), max(to, p.to)
 		})
 		if isDue {
-			e.memo.debts = append(e.memo.debts, d)
+			e.batchCheckpoint.debts = append(e.batchCheckpoint.debts, d)
 		}
 	}
 	if e.now-until <= max(lateLive, 3*r.cfg.Epoch) {
@@ -238,8 +238,8 @@ func (r *Receiver) pay(numbers []uint64, at, until time.Duration) bool {
 		open := epochs.At(e.now)
 		e.write.Sink = growth.Late(r.sink, at, summary.Age{Least: int(open - epochs.At(max(to-1, from))), Most: int(open - epochs.At(from))})
 	}
-	rest := e.memo.debts
-	e.attachMemo()
+	rest := e.batchCheckpoint.debts
+	e.attachBatchCheckpoint()
 	if receipt, err := e.write.Record(); err == nil && !receipt.Counted {
 		return false
 	}

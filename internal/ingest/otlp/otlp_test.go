@@ -41,10 +41,10 @@ type rig struct {
 // node is a sink that keeps promises as an agent does, and may sit an epoch out.
 type node struct {
 	*localtest.Sink
-	now      func() time.Duration
-	promises map[string]summary.Promise // with Within counted from 1970
-	sitsOut  bool
-	memos    [][]byte
+	now              func() time.Duration
+	promises         map[string]summary.Promise // with Within counted from 1970
+	sitsOut          bool
+	batchCheckpoints [][]byte
 	// stall, if it is set, runs before the next write.
 	stall func()
 }
@@ -58,8 +58,8 @@ func (n *node) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, err
 		return api.Receipt{}, fmt.Errorf("epoch %d is not open", *epoch)
 	}
 	for _, b := range batches {
-		if b.Memo != nil {
-			n.memos = append(n.memos, b.Memo)
+		if b.BatchCheckpoint != nil {
+			n.batchCheckpoints = append(n.batchCheckpoints, b.BatchCheckpoint)
 		}
 		if p := b.Promise; p != nil {
 			n.promises[p.Feeder] = summary.Promise{Within: n.now() + p.Within, Otherwise: p.Otherwise}

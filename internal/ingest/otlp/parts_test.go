@@ -53,7 +53,7 @@ func TestADeltaThatIsRepeatedAfterTheLossOfTheLogCountsOnce(t *testing.T) {
 		r := newRig()
 		log, body := &books{Sink: r.sink}, []byte(request("a", metric("n", "sum", 1, point(18, 18, `"asInt": 7`))))
 		for range 2 {
-			r.Receiver, log.memos = newReceiver(r.cfg, log, r.sink.now), nil
+			r.Receiver, log.batchCheckpoints = newReceiver(r.cfg, log, r.sink.now), nil
 			r.Recover(log)
 			r.close()
 			r.post(jsonFormat, "", body)

@@ -292,7 +292,7 @@ func (tr *trial) runEpoch(opens time.Duration) {
 	}
 	tr.deliver(ends)
 	select {
-	case tr.note = <-tr.Notes():
+	case tr.note = <-tr.Checkpoints():
 	default:
 	}
 	var state []byte

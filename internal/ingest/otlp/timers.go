@@ -36,7 +36,7 @@ func (s *sender) findTimers() {
 
 // longestInterval is the time in which all the sender's metrics are reported, as far as that is known.
 func (s *sender) longestInterval() time.Duration {
-	return max(s.interval, s.timers.slowest, s.notedInterval)
+	return max(s.interval, s.timers.slowest, s.checkpointedInterval)
 }
 
 // idleUntil returns the time up to which the sender's other reports show that a series of deltas has not grown.

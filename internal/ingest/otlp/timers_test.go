@@ -16,7 +16,7 @@ func (s script) restartFromDisk(at int, crashes bool) {
 			state = r.State()
 		}
 		select {
-		case note = <-r.Notes():
+		case note = <-r.Checkpoints():
 		default:
 		}
 		r.start()

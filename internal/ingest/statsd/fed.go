@@ -25,8 +25,8 @@ type fed struct {
 	// begun are the gauges that have some series set in this epoch, and some awaited.
 	begun   map[string]*summary.Batch
 	changed bool
-	// unnoted is set if the series that have recurred are no longer those of the last note.
-	unnoted bool
+	// needsCheckpoint is set if the series that have recurred are no longer those of the last checkpoint.
+	needsCheckpoint bool
 }
 
 // fedSeries has its labels as a hash, which is the same in every process.
@@ -54,7 +54,7 @@ func (f *fed) note(s sum, epoch int64) {
 	case known && was.last == epoch:
 		return
 	case known:
-		f.series[id], f.unnoted = feeding{epoch, true}, f.unnoted || !was.recurred
+		f.series[id], f.needsCheckpoint = feeding{epoch, true}, f.needsCheckpoint || !was.recurred
 	case len(f.series) < maxFed:
 		f.series[fedSeries{strings.Clone(s.Name), id.labels}] = feeding{epoch, false}
 	case f.overflowed[s.Name] != epoch && len(f.overflowed) < maxFed:
@@ -94,7 +94,7 @@ func (f *fed) begin(epoch int64) {
 		switch {
 		case was.last >= epoch || was.last < epoch-silentEpochs: // The clock may have been stepped.
 			delete(f.series, id)
-			f.unnoted = f.unnoted || was.recurred
+			f.needsCheckpoint = f.needsCheckpoint || was.recurred
 		case was.recurred:
 			f.awaited[id.name]++
 		}

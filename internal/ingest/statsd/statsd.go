@@ -50,9 +50,9 @@ type Listener struct {
 	// delivered is when that was taken.
 	delivered time.Time
 
-	notes local.Notes
-	// noted is the epoch of the last note.
-	noted int64
+	checkpoints local.Checkpoints
+	// checkpointedEpoch is the epoch of the last checkpoint.
+	checkpointedEpoch int64
 }
 
 // Listen opens the sockets. Lines wait in them until Run is called.
@@ -61,7 +61,7 @@ func Listen(cfg Config, sink local.Sink) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Listener{sockets: sockets, sink: sink, inbox: newInbox(), recorder: newRecorder(cfg, sink, rand.Uint64()), notes: local.NewNotes()}, nil
+	return &Listener{sockets: sockets, sink: sink, inbox: newInbox(), recorder: newRecorder(cfg, sink, rand.Uint64()), checkpoints: local.NewCheckpoints()}, nil
 }
 
 // Addr returns the first socket's address.
@@ -93,8 +93,8 @@ func (l *Listener) Run(ctx context.Context) {
 			}
 			w := l.recorder.writer()
 			w.retire()
-			l.renewNote(&w.fed)
-			close(l.notes)
+			l.renewCheckpoint(&w.fed)
+			close(l.checkpoints)
 			return
 		}
 	}
@@ -178,8 +178,8 @@ func (l *Listener) deliver() bool {
 			w.lose()
 		}
 		w.promise(upTo.Add(grace))
-		if w.fed.epoch != l.noted {
-			l.renewNote(&w.fed)
+		if w.fed.epoch != l.checkpointedEpoch {
+			l.renewCheckpoint(&w.fed)
 		}
 	})
 	return len(l.delivery.arrivals) > 0

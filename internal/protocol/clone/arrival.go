@@ -16,16 +16,16 @@ type arrival struct {
 	asked     []link.Peer
 }
 
-// unheardAdopters returns the peers that a process must yet hear before it confirms a write.
-func (a *Arbiter) unheardAdopters() []link.Peer {
+// unheardHandOverTargets returns the peers that a process must yet hear before it confirms a write.
+func (a *Arbiter) unheardHandOverTargets() []link.Peer {
 	if a.now.Mono >= a.arrival.waryUntil || a.claims() {
 		return nil
 	}
-	return slices.DeleteFunc(a.host.Contacts.Adopters(), func(p link.Peer) bool { return a.host.Contacts.HasHeard(p.ID) })
+	return slices.DeleteFunc(a.host.Contacts.HandOverTargets(), func(p link.Peer) bool { return a.host.Contacts.HasHeard(p.ID) })
 }
 
 // Arriving reports whether the process has only just joined, and may confirm no write yet.
-func (a *Arbiter) Arriving() bool { return len(a.unheardAdopters()) > 0 }
+func (a *Arbiter) Arriving() bool { return len(a.unheardHandOverTargets()) > 0 }
 
 // StepArrival asks those peers for contacts, once the node has joined. Each reply comes with any warning, and may name peers that are nearer still.
 func (a *Arbiter) StepArrival(joined bool) {
@@ -36,7 +36,7 @@ func (a *Arbiter) StepArrival(joined bool) {
 			r.waryUntil = a.now.Mono + 2*a.callGap()
 		}
 	}
-	for _, p := range a.unheardAdopters() {
+	for _, p := range a.unheardHandOverTargets() {
 		if !slices.Contains(r.asked, p) {
 			r.asked = append(r.asked, p)
 			a.host.Contacts.Swap(p)

@@ -33,8 +33,8 @@ type Host struct {
 type Contacts interface {
 	// Elsewhere returns another address at which a peer's name has been known.
 	Elsewhere(p link.Peer) (link.Addr, bool)
-	// Adopters returns the peers that any process of this name turns to first.
-	Adopters() []link.Peer
+	// HandOverTargets returns the peers that any process of this name turns to first.
+	HandOverTargets() []link.Peer
 	// HasHeard reports whether this process has heard a peer itself.
 	HasHeard(id ident.ID) bool
 	// Swap asks a peer for contacts.

@@ -80,7 +80,7 @@ func (a *Arbiter) AskBeforeTaking(epoch int64) {
 // ask must wait until the last questions have ended. A starved node that replaced them after each pause would never take an answer.
 func (a *Arbiter) ask() {
 	v := &a.vigil
-	nearest := a.host.Contacts.Adopters()
+	nearest := a.host.Contacts.HandOverTargets()
 	for _, p := range nearest {
 		v.until = max(v.until, a.now.Mono+a.listensFor()+a.host.Link.RoundTrip(p))
 	}

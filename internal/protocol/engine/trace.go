@@ -55,8 +55,8 @@ type Trace struct {
 	Omitted  int
 	// Absent are the children of the epoch before that offered nothing.
 	Absent []link.Peer
-	// Totals are the headline's in turn, and Stripes the last of each stripe.
-	Totals, Stripes []Held
+	// Totals are the headline's in turn, and SeriesShards the last of each series shard.
+	Totals, SeriesShards []Held
 }
 
 // Message is one that was sent, or an offer that came.
@@ -72,7 +72,7 @@ type Message struct {
 	AckedAt      time.Duration
 }
 
-// Held is a total that the node had. A stripe that had none has no nodes.
+// Held is a total that the node had. A series shard that had none has no nodes.
 type Held struct {
 	Lane              Lane
 	At                time.Duration

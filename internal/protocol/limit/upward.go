@@ -54,9 +54,9 @@ type upward struct {
 	parent     link.Peer
 	isReleased bool
 	wasParent  bool
-	// calledIn is the last epoch in which the service began or took a report. keepers are those that it has called as a root.
+	// calledIn is the last epoch in which the service began or took a report. replicas are those that it has called as a root.
 	calledIn int64
-	keepers  []keeper
+	replicas []replica
 	// hasHandedOver is set once a process that is stopping has reported.
 	hasHandedOver bool
 
@@ -363,7 +363,7 @@ func (s *Service) stepRoot() time.Duration {
 	next.encoded = next.encode()
 	u.pile, u.versions, u.isReleased = map[Subject]*count{}, nil, false
 	s.enforce(next, !s.isFetching())
-	s.callKeepers()
+	s.callReplicas()
 	return clock.Never
 }
 

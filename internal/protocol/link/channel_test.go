@@ -62,7 +62,7 @@ func TestAChannelSendsABodyAgainOnlyOnceAPeerAnswers(t *testing.T) {
 	n.wantDelivered(transfer, body, 2*time.Second)
 }
 
-func TestAChannelHasItsOwnAllowanceWhichProbesDoNotSpend(t *testing.T) {
+func TestAChannelHasItsOwnRateLimitWhichProbesDoNotSpend(t *testing.T) {
 	n, c := newNetwork(t, ipv4), &Channel{}
 	n.floodWith(n.relay, KindSwap)
 	n.sent = nil
@@ -71,7 +71,7 @@ func TestAChannelHasItsOwnAllowanceWhichProbesDoNotSpend(t *testing.T) {
 		n.a.Flush()
 	}
 	if len(n.sent) != repairRate.burst {
-		t.Errorf("the probes' own allowance paid for %d datagrams", len(n.sent))
+		t.Errorf("the probes' own rate limit paid for %d datagrams", len(n.sent))
 	}
 	c.Peer, n.sent = n.b.self, nil
 	n.a.Probe(c, KindProbe, nil, 1, time.Minute)
@@ -115,7 +115,7 @@ func TestAnUrgentMessageGoesTwiceOnlyOnALongPath(t *testing.T) {
 	}
 }
 
-func TestAChannelsAllowanceIsTheSameInAnEpochOfAnyShorterLength(t *testing.T) {
+func TestAChannelsRateLimitIsTheSameInAnEpochOfAnyShorterLength(t *testing.T) {
 	for _, epoch := range []time.Duration{time.Second, referenceEpoch} {
 		n, c := newNetwork(t, ipv4), &Budget{}
 		n.a.epoch = epoch
@@ -181,7 +181,7 @@ func TestARefusedMessageIsNoAnswer(t *testing.T) {
 	}
 }
 
-func TestASlowLinkGetsEarlyRepeatsOnlyFromANodeWithAllowanceToSpare(t *testing.T) {
+func TestASlowLinkGetsEarlyRepeatsOnlyFromANodeWithRateLimitToSpare(t *testing.T) {
 	for _, busy := range []bool{false, true} {
 		n := newNetwork(t, ipv4)
 		n.fate = func(_, _ *end) []time.Duration { return []time.Duration{500 * ms} }

@@ -77,7 +77,7 @@ func (e *Endpoint) tryRelays(t *Transfer) {
 	several := slices.ContainsFunc(e.transfers, func(o *Transfer) bool {
 		return o.Overdue() && !o.kind.Settles() && o.to != t.to && o.until > e.now.Mono
 	})
-	// Settlement takes only the ways that are known. Any other keeper will pass its rows on.
+	// Settlement takes only the ways that are known. Any other replica will pass its rows on.
 	if !t.kind.Settles() {
 		if relay, ok := e.owner.Relay(t.to, several && t.misses%2 == 1); ok {
 			e.tryVia(t, relay.Addr)
@@ -92,7 +92,7 @@ func (e *Endpoint) tryRelays(t *Transfer) {
 
 func (e *Endpoint) tryVia(t *Transfer, via Addr) {
 	// A node that is hardly heard keeps what it has left for finding a way that works.
-	if e.allowance.unheard.freeAt(unheardRate.share(1, 2)) <= e.now.Mono && e.affordExtra(t.kind, e.trySize(t)) {
+	if e.rateLimiter.unheard.freeAt(unheardRate.share(1, 2)) <= e.now.Mono && e.affordExtra(t.kind, e.trySize(t)) {
 		e.sendTry(t, via)
 	}
 }

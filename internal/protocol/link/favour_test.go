@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-// In a mass stop the tries of peers that have gone use up the allowance.
+// In a mass stop the tries of peers that have gone use up the rate limit.
 func TestAHandOverToAFavouredPeerGoesWhenNothingElseCan(t *testing.T) {
 	n := newNetwork(t, ipv4)
 	n.flood(n.relay)
 	if n.a.Send(n.b.self, KindHandOver, nil) {
-		t.Fatal("the allowance is not used up")
+		t.Fatal("the rate limit is not used up")
 	}
 	n.a.Favour(n.b.self, n.now.Mono+time.Second)
 	if n.a.Send(n.b.self, KindState, nil) || n.a.Send(n.relay.self, KindHandOver, nil) {

@@ -210,7 +210,7 @@ func (e *Endpoint) answerHello(source Addr, h header, m handshake) {
 
 // welcomes takes what a reply says of the node's address, and reports whether it is the one that the owner is told of.
 func (e *Endpoint) welcomes(kind Kind, from Sender, m handshake) bool {
-	e.allowance.unheard = 0
+	e.rateLimiter.unheard = 0
 	switch {
 	case m.flags&tested == 0 || from.Boot == e.boot:
 	case kind == kindKnock:

@@ -81,7 +81,7 @@ func (k Kind) String() string {
 	return "other"
 }
 
-// Settles reports whether a kind is settlement's, which has an allowance of its own and spends no other.
+// Settles reports whether a kind is settlement's, which has a rate limit of its own and counts against no other.
 func (k Kind) Settles() bool   { return k >= KindRows && k <= KindKept }
 func (k Kind) handshake() bool { return k == kindHello || k == kindWelcome || k == kindKnock }
 

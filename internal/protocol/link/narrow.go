@@ -58,21 +58,21 @@ func (e *Endpoint) mayBeQueued(t *Transfer) bool {
 	return t.first && e.now.Mono < t.channel.askedAt+2*longestRoundTrip
 }
 
-// Rows give way to the readers that come up to rowsYieldFor after them. A busy keeper always has some readers, and their reads cost most while the rows are behind.
+// Rows give way to the readers that come up to rowsYieldFor after them. A busy replica always has some readers, and their reads cost most while the rows are behind.
 const rowsYieldFor = 5 * time.Second
 
-// precedence is higher for the paced transfers that go first. A layer has a deadline, which a record of the past has not until its holder stops.
+// precedence is higher for the paced transfers that go first. A layer has a deadline, which a record of the past has not until its replica stops.
 func (e *Endpoint) precedence(t *Transfer) int {
 	switch {
 	case t.kind == KindHandOver && e.Strained():
 		return 4
-	case t.first, t.kind.Settles() && e.bequeaths(t):
+	case t.first, t.kind.Settles() && e.isHandOver(t):
 		return 3
-	case t.kind == KindRows && e.pacer.readersSince > t.started+rowsYieldFor && !e.allowance.stopping && !e.Narrow():
+	case t.kind == KindRows && e.pacer.readersSince > t.started+rowsYieldFor && !e.rateLimiter.stopping && !e.Narrow():
 		return 1
 	case t.kind == KindRows:
 		return -1
-	case t.pace != Bulk, e.bequeaths(t):
+	case t.pace != Bulk, e.isHandOver(t):
 		return 2
 	case t.kind == KindLayer:
 		return 1

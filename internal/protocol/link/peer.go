@@ -92,7 +92,7 @@ type Peer struct {
 	Addr Addr
 }
 
-// Reachable reports whether the node may be a parent, a holder or a keeper.
+// Reachable reports whether the node may be a parent or a replica.
 func (p Peer) Reachable() bool { return p.Addr.Reachable() }
 
 // Is reports whether two peers are one node at the Same address.

@@ -56,7 +56,7 @@ func TestReadersThatNeverLetUpDoNotShutRowsOut(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatIsSlowToAnswerGetsFewRetriesOfRows(t *testing.T) {
+func TestAReplicaThatIsSlowToAnswerGetsFewRetriesOfRows(t *testing.T) {
 	n := newNetwork(t, ipv4)
 	n.warm(n.b)
 	n.fate, n.sent = func(_, _ *end) []time.Duration { return []time.Duration{450 * ms} }, nil

@@ -150,7 +150,7 @@ func (e *Endpoint) receiveSize(from Peer, kind Kind, body []byte) {
 		if size > s.best {
 			s.best, s.echoes = size, 0
 		}
-		e.allowance.unheard = 0
+		e.rateLimiter.unheard = 0
 		if s.echoes++; size == sizes[0] {
 			e.endSizing(0)
 		} else if s.echoes >= e.echoesToLimit() {

@@ -137,7 +137,7 @@ func TestQueuesHaveCeilings(t *testing.T) {
 	n.fate = func(_, _ *end) []time.Duration { return make([]time.Duration, (len(n.sent)+1)%2) }
 	body := n.message(2 * n.a.fragmentSize())
 	for range maxTransfers + 10 {
-		n.a.allowance = allowance{} // as if each came from another sender
+		n.a.rateLimiter = rateLimiter{} // as if each came from another sender
 		n.deliver(body)
 	}
 	if n.run(2 * ms); len(n.a.transfers) != maxTransfers || len(n.b.assemblies) != maxAssemblies {

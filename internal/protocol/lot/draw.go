@@ -11,7 +11,7 @@ import (
 	"peerstat/internal/base/ident"
 )
 
-// Draw is the lot for the holders of one lane of one epoch. They are the nodes nearest to a point
+// Draw is the lot for the replicas of one lane of one epoch. They are the nodes nearest to a point
 // in regions that are drawn in proportion to their size.
 type Draw struct {
 	Epoch int64

@@ -21,7 +21,7 @@ func first(ids []ident.ID, place func(i int) Place) int {
 	return best
 }
 
-func TestHoldersAreDrawnInProportionToTheirRegions(t *testing.T) {
+func TestReplicasAreDrawnInProportionToTheirRegions(t *testing.T) {
 	const draws, nodes = 40_000, 1000
 	sizes := []int{600, 250, 100, 40, 9, 1}
 	var ids []ident.ID

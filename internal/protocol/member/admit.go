@@ -45,7 +45,7 @@ func (t *Table) admit(list *[]Contact, at int, c Contact) bool {
 	return false
 }
 
-// replaces reports whether a live contact takes another's place, and if so charges the allowance for that.
+// replaces reports whether a live contact takes another's place, and if so counts that against the rate limit on replacements.
 func (t *Table) replaces(c, old Contact) bool {
 	isCharged := old.greeted || !t.filling
 	if t.worth(old)+staleAfter >= t.worth(c) || isCharged && t.spent()+turnoverGap > t.now.Mono {

@@ -79,7 +79,7 @@ type Table struct {
 	heard, lost time.Duration
 	// gained counts contacts that filled a gap rather than replaced another.
 	gained int
-	// turnedOver is the time up to which the allowance for replacing contacts is spent.
+	// turnedOver is the time up to which the rate limit for replacing contacts is spent.
 	turnedOver time.Duration
 	// ungreeted is set when a neighbour may not have been greeted, and filling while the table still chooses freely among peers.
 	ungreeted, filling bool

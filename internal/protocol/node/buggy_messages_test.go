@@ -60,7 +60,7 @@ func (b *buggy) summary(epoch int64, at ident.Prefix, counted int) *summary.Summ
 		s.Metrics = nil
 	}
 	s.Idle = b.or(0, summary.MaxNodes-counted)
-	s.Feeding, s.Incomplete, s.Stripes, s.Clones = b.or(counted, counted), b.or(0, counted), b.or(s.Stripes, summary.MaxNodes), b.or(0, summary.MaxNodes)
+	s.Feeding, s.Incomplete, s.SeriesShards, s.Clones = b.or(counted, counted), b.or(0, counted), b.or(s.SeriesShards, summary.MaxNodes), b.or(0, summary.MaxNodes)
 	s.Leaving, s.Stopping = b.or(0, counted), b.or(0, counted)
 	s.Fingerprint = oneOf(b, b.Uint64(), b.Uint64(), 1, 0)
 	if b.IntN(12) == 0 {
@@ -233,7 +233,7 @@ func (b *buggy) reply(ask []byte) []byte {
 		counted := b.or(6, summary.MaxNodes)
 		s, rows := b.summary(base+1+b.Int64N(4), b.prefix(), counted), b.rows(counted)
 		covers := oneOf(b, 0, 0, 1, 1, 2, 3, 64)
-		s.Stripes = min(covers, 1) * oneOf(b, covers, 1, 5)
+		s.SeriesShards = min(covers, 1) * oneOf(b, covers, 1, 5)
 		b.log = append(b.log, fmt.Sprintf("entry with %d covers %+v %+v", covers, s.Head, rows))
 		m = wire.AppendInt(wire.AppendBytes(append(m, 1), total.New(s, rows).Bytes()), covers)
 		for range covers {

@@ -150,7 +150,7 @@ func (n *Node) Forget(now clock.Time, region string, keep int) error {
 		return fmt.Errorf("no region named %q is expected", region)
 	case keep < 0 || keep >= expected:
 		return fmt.Errorf("region %q is expected to have %d nodes, so --keep must be from 0 to %d", region, expected, expected-1)
-	case keep > running && roster.BlockDepth(row.Expected) > ident.RegionDepth:
+	case keep > running && roster.ShardDepth(row.Expected) > ident.RegionDepth:
 		return fmt.Errorf("region %q is too large to keep places by count: name the nodes to forget, or pass --keep %d", region, running)
 	case stopped > 0 && keep > row.Counted-row.Leaving-row.Stopping && row.Present() > 0 && n.isSureMajority(t):
 		// A count cannot say whose places are to be kept.

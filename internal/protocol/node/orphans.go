@@ -9,18 +9,18 @@ import (
 	"peerstat/internal/protocol/recall"
 )
 
-// Only a stripe's root makes its live rows, some seconds after its total. If it crashes in between, the total is left in the memory
-// of its holders. So the process that takes its place makes the rows of that epoch too. Rows that come twice are stored once.
+// Only a series shard's root makes its live rows, some seconds after its total. If it crashes in between, the total is left in the memory
+// of its replicas. So the process that takes its place makes the rows of that epoch too. Rows that come twice are stored once.
 
-// orphans finds the stripes' totals whose root may have crashed before it made their live rows.
+// orphans finds the series shards' totals whose root may have crashed before it made their live rows.
 type orphans struct {
-	// lastMade has the latest epoch of each stripe whose live rows it has made.
+	// lastMade has the latest epoch of each series shard whose live rows it has made.
 	lastMade map[engine.Lane]int64
 	// waiting have yet to reach their deadlines. Their fingerprints are not known.
 	waiting []madeTotal
 }
 
-// note is told of each total whose live rows this process makes, and of that epoch's headline. If the process was not the stripe's root
+// note is told of each total whose live rows this process makes, and of that epoch's headline. If the process was not the series shard's root
 // in the epoch before, that epoch's total may be an orphan. It is not if the headline lacks no node, since only the draw then changes a root.
 func (o *orphans) note(m madeTotal, headline *total.Total) {
 	if m.lane == engine.Headline {

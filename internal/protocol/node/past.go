@@ -15,29 +15,29 @@ import (
 
 func (n *Node) newPast() *past.Reader {
 	return past.New(past.Host{
-		Epochs: n.epochs, Now: &n.now, Recall: n.recall, History: n.archive, Series: n.striping.store, Answer: n.pastAnswer,
-		ReachesKeepers: n.reachesKeepers, IsWithMost: n.isWithMost, RegionNames: n.RegionNames, Expect: n.cfg.Expect, Started: n.now.Mono,
+		Epochs: n.epochs, Now: &n.now, Recall: n.recall, History: n.archive, Series: n.sharding.store, Answer: n.pastAnswer,
+		ReachesHistory: n.reachesHistory, IsWithMost: n.isWithMost, RegionNames: n.RegionNames, Expect: n.cfg.Expect, Started: n.now.Mono,
 		Settled: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) }, Turns: &n.settlement.turns, Reading: &n.settlement.Reading,
 	})
 }
 
-// standInsLast is how long after a heal stand-ins may still reply in the keepers' place.
+// standInsLast is how long after a heal stand-ins may still reply in the history replicas' place.
 const standInsLast = time.Minute
 
-// reachesKeepers is past.Host's ReachesKeepers.
-func (n *Node) reachesKeepers() bool {
+// reachesHistory is past.Host's ReachesHistory.
+func (n *Node) reachesHistory() bool {
 	latest := n.latest()
 	for epoch := n.epochs.At(n.now.Wall-standInsLast) - 1; epoch < latest.Epoch; epoch++ {
-		if t := n.answer(epoch).Total; t != nil && !countsAKeeper(t) {
+		if t := n.answer(epoch).Total; t != nil && !countsAHistoryReplica(t) {
 			return false
 		}
 	}
-	return latest.Total != nil && countsAKeeper(latest.Total)
+	return latest.Total != nil && countsAHistoryReplica(latest.Total)
 }
 
-// countsAKeeper reports whether a total lacks too few nodes for all of a history shelf's keepers to be among them.
+// countsAHistoryReplica reports whether a total lacks too few nodes for all of a top shard's replicas to be among them.
 // Those are in as many regions as can be. A large fleet always lacks a few nodes of each, so there only whole regions count.
-func countsAKeeper(t *total.Total) bool {
+func countsAHistoryReplica(t *total.Total) bool {
 	regions, missing, short := t.Others.Regions, t.Others.Missing, t.Others.Short
 	for _, r := range t.Listed() {
 		switch regions++; {
@@ -53,12 +53,12 @@ func countsAKeeper(t *total.Total) bool {
 	} else if t.HasRest() { // A small side knows only some of the regions.
 		return false
 	}
-	return t.Expected-t.Counted-t.Idle < settle.HistoryKeepers || missing+short < min(regions, settle.HistoryKeepers) || total.NearlyAll(regions-missing-short, regions)
+	return t.Expected-t.Counted-t.Idle < settle.HistoryReplicas || missing+short < min(regions, settle.HistoryReplicas) || total.NearlyAll(regions-missing-short, regions)
 }
 
-// readPast finishes a read that needs more than the figures of the last few epochs: a window, regions, or an old stripe.
+// readPast finishes a read that needs more than the figures of the last few epochs: a window, regions, or an old series shard.
 func (n *Node) readPast(r *read, last Answer) {
-	n.striping.again = true
+	n.sharding.again = true
 	n.archive.Refill(recall.Span{First: last.Epoch, Last: last.Epoch}, func() {
 		e, _ := n.pastAnswer(last.Epoch)
 		switch last = n.answer(last.Epoch); {
@@ -107,7 +107,7 @@ func (n *Node) readWindow(r *read, span recall.Span, then func(past.Figures)) {
 
 // readMinutes finishes a read of whole minutes, which needs no live answer.
 func (n *Node) readMinutes(r *read) {
-	n.striping.again = true
+	n.sharding.again = true
 	end, began := int64(r.ask.End/time.Minute), n.now.Wall
 	switch span := n.past.Until(end, r.ask.Window, r.ask.Cuts); {
 	case span.Last >= n.calendar.open || !n.trusted():
@@ -162,8 +162,8 @@ func windowResult(ask Ask, last Answer, f past.Figures) Result {
 
 // refillFor fetches the total of an epoch that ended before the node took part, and then reads it.
 func (n *Node) refillFor(r *read) {
-	r.refilled, n.striping.again = true, true
-	// Every stream asks for the epochs in flight at the start. If those have had no answer, a crowd would swamp the keepers for nothing.
+	r.refilled, n.sharding.again = true, true
+	// Every stream asks for the epochs in flight at the start. If those have had no answer, a crowd would swamp the history replicas for nothing.
 	if epoch := *r.ask.Epoch; n.contacts.IsInCrowd() && epoch < n.calendar.first && epoch >= n.epochs.FirstInFlight(n.now.Wall)-2 {
 		n.recall.After(0, func() { n.tryRead(r) })
 		return
@@ -185,8 +185,8 @@ func (n *Node) pastAnswer(epoch int64) (past.Answer, bool) {
 	return past.Answer{Entry: e, Expects: a.Expected, Partial: a.Status == Partial}, true
 }
 
-// keepStripes has the stripes of the epochs in flight held, so that a stop hands them over.
-func (n *Node) keepStripes() {
+// keepSeriesShards has the series shards of the epochs in flight held, so that a stop hands them over.
+func (n *Node) keepSeriesShards() {
 	for _, d := range n.answers.open {
 		n.past.Keep(n.entryOf(d.latest))
 	}

@@ -24,10 +24,10 @@ func (n *Node) newRecall() *recall.Service {
 		},
 		Giver: n.giver,
 		Layers: func(epoch int64, lane engine.Lane) [][]byte {
-			return n.striping.store.Layers(epoch, lane, nil, series.Peek)
+			return n.sharding.store.Layers(epoch, lane, nil, series.Peek)
 		},
-		HeldLayers:   func(epoch int64, lane engine.Lane) [][]byte { return n.striping.store.Held(epoch, lane) },
-		LayerReaders: func(epoch int64, lane engine.Lane) []link.Peer { return n.striping.store.Readers(epoch, lane) },
+		HeldLayers:   func(epoch int64, lane engine.Lane) [][]byte { return n.sharding.store.Held(epoch, lane) },
+		LayerReaders: func(epoch int64, lane engine.Lane) []link.Peer { return n.sharding.store.Readers(epoch, lane) },
 		Offload:      n.offload,
 	})
 }
@@ -47,11 +47,11 @@ func (n *Node) bestEntry(epoch int64) (recall.Entry, bool) {
 	return recall.Entry{}, false
 }
 
-// entryOf adds to a total of this node's what it knows of the stripes.
+// entryOf adds to a total of this node's what it knows of the series shards.
 func (n *Node) entryOf(t *total.Total) recall.Entry {
-	e := recall.Entry{Total: t, Own: true, Covers: make([]recall.Cover, series.Stripes(t.Stripes))}
+	e := recall.Entry{Total: t, Own: true, Covers: make([]recall.Cover, series.Shards(t.SeriesShards))}
 	for i := range e.Covers {
-		o := n.striping.store.Outline(t.Epoch, engine.Stripe(i, len(e.Covers)))
+		o := n.sharding.store.Outline(t.Epoch, engine.SeriesShard(i, len(e.Covers)))
 		e.Covers[i] = recall.Cover{Counted: o.Counted, Fingerprint: o.Fingerprint}
 	}
 	return e

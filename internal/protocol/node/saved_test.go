@@ -95,7 +95,7 @@ func FuzzSaved(f *testing.F) {
 }
 
 // The file is what node 0 of six saved when it stopped in epoch 4, cut off, with plain and labelled readings.
-// Node 1 has a copy, as an adopter would.
+// Node 1 has a copy, as a hand-over target would.
 func TestReadingsThatAnEarlierReleaseSavedSettleOnce(t *testing.T) {
 	saved, err := os.ReadFile("testdata/saved-format-2")
 	if err != nil {

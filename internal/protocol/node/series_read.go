@@ -119,7 +119,7 @@ func (n *Node) result(a Answer, metrics []string, effort series.Effort) (Result,
 	if a.Total == nil {
 		return Result{Answer: a}, series.Current
 	}
-	figures, state := n.striping.store.Figures(n.reads.headline(a.Total), metrics, effort)
+	figures, state := n.sharding.store.Figures(n.reads.headline(a.Total), metrics, effort)
 	if a.Final && state == series.Stale {
 		state = series.Absent // all nodes must end on the same figures
 	}
@@ -191,7 +191,7 @@ func (n *Node) tryRead(r *read) bool {
 		effort = series.Peek
 	}
 	result, state := n.result(a, r.ask.Metrics, effort)
-	// Stripes come later than the headline, so the epoch before may be the latest for now.
+	// Series shards come later than the headline, so the epoch before may be the latest for now.
 	for epoch, best := a.Epoch-1, state; r.ask.Epoch == nil && state < enough && epoch >= n.calendar.open-2; epoch-- {
 		if best > series.Unknown {
 			effort = series.Peek
@@ -211,7 +211,7 @@ func (n *Node) tryRead(r *read) bool {
 	case a.Final || state >= enough:
 		n.readPast(r, a)
 	case state == series.Absent && r.ask.Epoch != nil && n.now.MonoAt(n.epochs.Deadline(a.Epoch)) < r.until+readPatience/2 && n.now.Mono < r.until+readPatience:
-		return false // from the deadline on, the stripe's holders can be found even if its roots are dead
+		return false // from the deadline on, the series shard's replicas can be found even if its roots are dead
 	case n.now.Mono >= r.until:
 		r.done(n.unfetched(a, state), nil)
 	default:
@@ -226,7 +226,7 @@ const recheck = 250 * time.Millisecond
 // stepReads fetches what is watched or has lately been read, and finishes what waited for it.
 func (n *Node) stepReads() time.Duration {
 	r := &n.reads
-	if changed := n.striping.store.Changed(); !r.waiting() {
+	if changed := n.sharding.store.Changed(); !r.waiting() {
 		return clock.Never
 	} else if !changed && n.now.Mono < r.due {
 		return r.due
@@ -262,8 +262,8 @@ func (n *Node) prefetch() {
 		names = nil
 	}
 	for _, d := range n.answers.open {
-		if d.latest.Stripes > 0 {
-			n.striping.store.Figures(r.headline(d.latest), names, series.Follow)
+		if d.latest.SeriesShards > 0 {
+			n.sharding.store.Figures(r.headline(d.latest), names, series.Follow)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 type Watch struct {
 	metrics []string
 	each    func(Result)
-	// following are the epochs whose stripes may yet come or be revised.
+	// following are the epochs whose series shards may yet come or be revised.
 	following []*followed
 }
 
@@ -35,7 +35,7 @@ func (t tap) Answer(a Answer) {
 	n := t.node
 	t.Output.Answer(a)
 	n.answerLimits(a)
-	if a.Total != nil && a.Total.Stripes > 0 && n.reads.waiting() {
+	if a.Total != nil && a.Total.SeriesShards > 0 && n.reads.waiting() {
 		n.prefetch()
 	}
 	for _, w := range n.reads.watches {
@@ -84,8 +84,8 @@ func (n *Node) Watch(now clock.Time, metrics []string, each func(Result)) *Watch
 	n.catchUp(now)
 	n.advance(now)
 	w := &Watch{metrics: metrics, each: each}
-	if a := n.latest(); a.Total != nil && !a.Final && a.Total.Stripes > 0 {
-		// Its stripes may be still to come. Figures that are here already are no news.
+	if a := n.latest(); a.Total != nil && !a.Final && a.Total.SeriesShards > 0 {
+		// Its series shards may be still to come. Figures that are here already are no news.
 		r, state := n.result(a, metrics, series.Follow)
 		w.following = []*followed{{answer: a, told: state >= series.Stale, layers: r.Figures.Layers}}
 	}

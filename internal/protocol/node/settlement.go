@@ -23,7 +23,7 @@ type settlement struct {
 	*settle.Service
 	// made are the totals that this node has made, of the epochs in flight, and that are not yet live rows.
 	made []madeTotal
-	// lastMade is the epoch of the last total that this node made. Inside a cut, the keepers may hear of that answer only from its maker.
+	// lastMade is the epoch of the last total that this node made. Inside a cut, the replicas may hear of that answer only from its maker.
 	lastMade int64
 	orphans  orphans
 	// present are the regions in presentIn, which is a recent total.
@@ -52,7 +52,7 @@ func (n *Node) newSettlement() *settle.Service {
 	return settle.New(settle.Host{
 		Epochs: n.epochs, Now: &n.now, Rand: rand.New(rand.NewPCG(n.cfg.Seed, ident.Mix(n.cfg.Seed, 0, uint64(link.KindRows)))),
 		Link: n.link, Boot: n.boot, Store: store, Figures: body.Figures{Epochs: n.epochs, Turns: &n.settlement.turns}, Offload: n.offload,
-		Contacts: n.possibleKeepers, Joined: n.trusted, Fleet: n.members.Fleet, RegionSize: n.members.Expected, Turn: func() { n.putLiveRows(); n.adoptOrphans(); n.reportRoom() },
+		Contacts: n.possibleReplicas, Joined: n.trusted, Fleet: n.members.Fleet, RegionSize: n.members.Expected, Turn: func() { n.putLiveRows(); n.adoptOrphans(); n.reportRoom() },
 		Taken: n.taken, Lost: func(key settle.Key) { n.book.Lost(key) }, Outranked: n.clones.Outlived, IsApart: func() bool { return !n.isWithMost() },
 		Newest: func() time.Duration { return n.epochs.Open(n.time.Counted()) },
 	})
@@ -67,9 +67,9 @@ func (n *Node) Rows() settle.Status {
 	return rows
 }
 
-// possibleKeepers yields the live contacts. It leaves out the regions that the latest answer lacks, since to find
+// possibleReplicas yields the live contacts. It leaves out the regions that the latest answer lacks, since to find
 // each of their contacts silent in turn would take a cut-off side minutes.
-func (n *Node) possibleKeepers(abroad bool) iter.Seq[link.Peer] {
+func (n *Node) possibleReplicas(abroad bool) iter.Seq[link.Peer] {
 	contacts, s := n.contacts.Home(), &n.settlement
 	if abroad {
 		contacts = n.contacts.Far()
@@ -120,10 +120,10 @@ func (n *Node) putLiveRows() {
 		read, fingerprint := func() (*summary.Summary, error) { return a.Total.Summary(), nil }, a.Total.Fingerprint
 		bytes := 0
 		if m.lane != engine.Headline {
-			fingerprint = n.striping.store.Outline(m.epoch, m.lane).Fingerprint
+			fingerprint = n.sharding.store.Outline(m.epoch, m.lane).Fingerprint
 		}
 		if fingerprint == m.fingerprint && m.lane != engine.Headline {
-			layers := n.striping.store.Layers(m.epoch, m.lane, nil, series.Spare)
+			layers := n.sharding.store.Layers(m.epoch, m.lane, nil, series.Spare)
 			if layers == nil {
 				return !series.Kept(m.epoch, n.calendar.open)
 			}
@@ -163,14 +163,14 @@ func (n *Node) putLive(m madeTotal, headline *total.Total, bytes int, read func(
 		if err != nil {
 			return
 		}
-		var bodies [settle.Slices][]byte
+		var bodies [settle.MetricShards][]byte
 		if m.lane == engine.Headline {
 			bodies, _ = body.Live(s, expected).Split()
 		} else {
-			bodies = body.SplitStripe(s, expected)
+			bodies = body.SplitSeriesShard(s, expected)
 		}
-		for slice, b := range bodies {
-			if key.Slice = uint8(slice); b != nil {
+		for metricShard, b := range bodies {
+			if key.MetricShard = uint8(metricShard); b != nil {
 				rows = append(rows, settle.Row{Key: key, Weight: uint64(max(s.Counted, 1)), Body: body.WithBrief(b)})
 			}
 		}

@@ -121,7 +121,7 @@ const noRoom = "this node's disk takes nothing, and its memory has no room for m
 // CheckingLog is why a write must wait for what it needs from the log.
 const CheckingLog = "this node is finding out from its peers whether its log is up to date"
 
-// ChecksLog has the node ask its keepers what its feeders have written, if it has not yet. It reports whether
+// ChecksLog has the node ask its replicas what its feeders have written, if it has not yet. It reports whether
 // it is waiting for their reply. A node that has not joined asks later, and takes no write until then.
 func (n *Node) ChecksLog(now clock.Time) bool {
 	if n.catchUp(now); n.book.WantCheck() {
@@ -130,17 +130,17 @@ func (n *Node) ChecksLog(now clock.Time) bool {
 	return n.book.Checking() && n.trusted() && !n.exit.Stopping()
 }
 
-// LogIsBehind reports whether keepers have shown that the node ran on after the log which this process found.
+// LogIsBehind reports whether replicas have shown that the node ran on after the log which this process found.
 func (n *Node) LogIsBehind() (behind, known bool) {
-	return n.book.Behind(), n.book.Behind() || !n.book.CheckingMemos()
+	return n.book.Behind(), n.book.Behind() || !n.book.CheckingBatchCheckpoints()
 }
 
 // HandOver has the node's last row carry some bytes for its later processes.
 func (n *Node) HandOver(state []byte) { n.book.HandOver(state) }
 
-// HandedOver returns those of earlier processes, and whether the keepers have said all.
+// HandedOver returns those of earlier processes, and whether the replicas have said all.
 func (n *Node) HandedOver() (all []byte, known bool) {
-	return n.book.HandedOver(), !n.book.CheckingMemos()
+	return n.book.HandedOver(), !n.book.CheckingBatchCheckpoints()
 }
 
 // NoteStart keeps the position from which a feeder would go on if LatestOf had none for it. LatestOf gives that from then on, to later processes too.
@@ -150,7 +150,7 @@ func (n *Node) NoteStart(now clock.Time, feeder, position string) {
 	}
 }
 
-// LatestOf returns a feeder's write with the highest sequence number, or the zero value. It is not sure while keepers are still to be asked.
+// LatestOf returns a feeder's write with the highest sequence number, or the zero value. It is not sure while replicas are still to be asked.
 func (n *Node) LatestOf(feeder string) (latest own.Feeder, sure bool) {
 	return n.book.Latest(feeder), feeder == "" || !n.book.Checking()
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// A node whose keepers have had no row of it for goneAfter is not running.
+	// A node whose replicas have had no row of it for goneAfter is not running.
 	goneAfter = 2 * time.Minute
 	// A name with no region is looked for in each, if there are at most maxSearched.
 	maxSearched = 64
@@ -44,7 +44,7 @@ func (d debtor) isNewWriteOff(b *body.Body) bool {
 	return d.isListed && ok && t.Disk == 0 && t.Last >= d.seen
 }
 
-// findDebtors asks the keepers of rows which of some names have a process that has run in the last days, and does not now. It calls done once.
+// findDebtors asks the replicas of rows which of some names have a process that has run in the last days, and does not now. It calls done once.
 func (n *Node) findDebtors(region string, names []string, done func([]debtor)) {
 	var regions []string
 	if sizes := n.members.Sizes(); region != "" {
@@ -72,7 +72,7 @@ func (n *Node) lookUp(nodes []debtor, done func([]debtor)) {
 		}
 	}
 	for i, d := range nodes {
-		q := settle.Query{Shelf: settle.Source{ID: d.id}.Shelf(), To: int64((now + time.Hour) / time.Second), Metrics: []string{"-"}}
+		q := settle.Query{Shard: settle.Source{ID: d.id}.Shard(), To: int64((now + time.Hour) / time.Second), Metrics: []string{"-"}}
 		n.settlement.Read(q, func(rows []settle.Row, _ error) { // A name that cannot be looked up is unknown.
 			var bodies []*body.Body
 			var last int64
@@ -131,7 +131,7 @@ func (n *Node) writeOffAbsent(t *total.Total, region string) {
 // writeOffRegion has windows stop waiting for a region up to an epoch. One that is wholly absent never ages out, and no node
 // that is left need have seen it go, so only the history knows how far back it is owed.
 func (n *Node) writeOffRegion(region string, nodes int, last int64) {
-	// The keepers of the latest minutes may have gone with the region, so those are written off unread.
+	// The replicas of the latest minutes may have gone with the region, so those are written off unread.
 	recent := n.now.Wall - min(n.forgetAfter(), time.Hour)
 	minutes := (n.now.Wall - settle.MinutesFor).Truncate(time.Hour)
 	w := own.RegionWriteOff{Region: ident.RegionOf(region), Nodes: nodes, Last: last}
@@ -149,7 +149,7 @@ func (n *Node) writeOffRegion(region string, nodes int, last int64) {
 
 // writeOffOwed writes a region off in each step between two times that is owed, or in all if the history cannot be read.
 func (n *Node) writeOffOwed(w own.RegionWriteOff, from, to time.Duration, step settle.Span) {
-	q := settle.Query{Shelf: settle.HistoryShelf(0), From: int64(from / time.Second), To: int64(to / time.Second), Step: step.Seconds(), Metrics: []string{"-"}}
+	q := settle.Query{Shard: settle.TopShard(0), From: int64(from / time.Second), To: int64(to / time.Second), Step: step.Seconds(), Metrics: []string{"-"}}
 	n.settlement.writingOff++
 	n.settlement.Read(q, func(rows []settle.Row, err error) {
 		if n.settlement.writingOff--; err != nil {

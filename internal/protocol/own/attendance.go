@@ -111,7 +111,7 @@ func (b *Book) attend(epoch int64) (ids ident.Ranges, again bool) {
 	return ids, again
 }
 
-// coverAgain covers the epochs that have passed a second time without a page, just before one. Their keepers may have reopened them.
+// coverAgain covers the epochs that have passed a second time without a page, just before one. Their replicas may have reopened them.
 func (b *Book) coverAgain(epoch int64) {
 	a, first := &b.attendance, b.attendance.next
 	if first > epoch { // The clock has gone back since the last close.

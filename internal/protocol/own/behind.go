@@ -17,16 +17,16 @@ import (
 )
 
 // A log is behind if its node ran on without it: the disk is new, a snapshot, or hung, or the node used another folder meanwhile.
-// Its rows do no harm, but it would take again what keepers already have. So each page marks the feeders that wrote in its epoch,
-// and a process asks its keepers for those marks before it takes a named write.
+// Its rows do no harm, but it would take again what replicas already have. So each page marks the feeders that wrote in its epoch,
+// and a process asks its replicas for those marks before it takes a named write.
 //
-// Keepers that lack a mark prove nothing, since a stop may leave its rows with any peer. So a process that lacks its predecessor's
-// log asks until it has that one's last marks, or until those have had time to reach the keepers.
+// Replicas that lack a mark prove nothing, since a stop may leave its rows with any peer. So a process that lacks its predecessor's
+// log asks until it has that one's last marks, or until those have had time to reach the replicas.
 // One that ends sooner leaves the question to the next, in its log and in its own last marks.
 // If they never come, the writes that could repeat that process's are flagged. See doubt.
 
 const (
-	// Keepers are asked for the rows from retryFor before the log's end on, or with no log for those from lookBack before the start on. See also olderRows.
+	// Replicas are asked for the rows from retryFor before the log's end on, or with no log for those from lookBack before the start on. See also olderRows.
 	// A process that lacks its predecessor's log asks after retryFor even if no feeder has called, so that it can pass the marks on.
 	retryFor, lookBack = 15 * time.Minute, 6 * time.Hour
 	// They are asked every askGap for settle.ReturnsIn, or for askFor while they lack an epoch or a node is away. Busy hosts pass a minute on only after its end.
@@ -35,9 +35,9 @@ const (
 	idleAskGap = 30 * time.Second
 	// A crash can leave a log unsavedEpochs short, unless those had writes.
 	unsavedEpochs = 2
-	// memoMark stands for the feeders inside the agent. lastMark says that a process has stopped and marked its feeders, and has its gap and its register.
+	// batchCheckpointMark stands for the feeders inside the agent. lastMark says that a process has stopped and marked its feeders, and has its gap and its register.
 	// No feeder has these names.
-	memoMark, lastMark = "", "\xff"
+	batchCheckpointMark, lastMark = "", "\xff"
 )
 
 // A gap stands for the node's processes from before epoch g.before, whose last marks have not been found.
@@ -63,7 +63,7 @@ type check struct {
 	logEnd int64
 	// firstEpoch is this process's, and counted the last that is known to count another.
 	firstEpoch, counted int64
-	// inherited is the gap that the recovered log had, and endings are those of the other processes that keepers have shown, by boot.
+	// inherited is the gap that the recovered log had, and endings are those of the other processes that replicas have shown, by boot.
 	inherited gap
 	endings   map[uint32]ending
 	// markedIn is the epoch of the latest mark of a feeder.
@@ -78,9 +78,9 @@ type check struct {
 	lacksOlder bool
 	// hasNames is set once the roster has been sure of the predecessor for good. followsUnlogged is set if that one took no named writes.
 	hasNames, followsUnlogged bool
-	// confirmed is set once a read has succeeded among a majority: inside a cut, empty stand-ins may reply for the keepers.
+	// confirmed is set once a read has succeeded among a majority: inside a cut, empty stand-ins may reply for the replicas.
 	confirmed bool
-	// recovered are the log's last writes with a feeder or a memo, which no peer may have had. logged are the boots of its rows.
+	// recovered are the log's last writes with a feeder or a batch checkpoint, which no peer may have had. logged are the boots of its rows.
 	recovered suspects
 	logged    map[uint32]bool
 	// heeded are the boots whose uncheckedMark has led to flags.
@@ -90,17 +90,17 @@ type check struct {
 	// over is set once nothing more is to be learnt.
 	over bool
 	// behind is set if any process has run after the log's end, and outrun if one of those has not marked all its feeders.
-	// hasStaleMemos is also set if one has run after an earlier end of it, or under another id.
-	behind, outrun, hasStaleMemos bool
+	// hasStaleBatchCheckpoints is also set if one has run after an earlier end of it, or under another id.
+	behind, outrun, hasStaleBatchCheckpoints bool
 	// covered has the last number that the recovered log had of each stream.
 	covered map[string]uint64
-	// arrived has the weights of the rows that keepers have shown.
+	// arrived has the weights of the rows that replicas have shown.
 	arrived map[arrival]uint64
-	// handOver is the state of this process's last memoMark, and handedOver has those of others.
+	// handOver is the state of this process's last batchCheckpointMark, and handedOver has those of others.
 	handOver, handedOver []byte
 }
 
-// WantCheck has the keepers asked. It reports whether that is news.
+// WantCheck has the replicas asked. It reports whether that is news.
 func (b *Book) WantCheck() bool {
 	isNews := !b.check.wanted
 	b.check.wanted = true
@@ -109,7 +109,7 @@ func (b *Book) WantCheck() bool {
 
 func (b *Book) age() time.Duration { return b.host.Now.Mono - b.check.began }
 
-// Checking reports whether named writes and positions must wait for the keepers.
+// Checking reports whether named writes and positions must wait for the replicas.
 func (b *Book) Checking() bool { return b.lacksLatest() || b.check.wanted && b.check.lacksOlder }
 
 func (b *Book) lacksLatest() bool {
@@ -117,12 +117,12 @@ func (b *Book) lacksLatest() bool {
 	return c.wanted && !c.over && (!c.asked || b.awaitsPredecessor())
 }
 
-// CheckingMemos is Checking for the feeders inside the agent. Their senders cannot wait for long, so memos in doubt are given up.
-func (b *Book) CheckingMemos() bool { return b.lacksLatest() && !b.isOverdue() }
+// CheckingBatchCheckpoints is Checking for the feeders inside the agent. Their senders cannot wait for long, so batch checkpoints in doubt are given up.
+func (b *Book) CheckingBatchCheckpoints() bool { return b.lacksLatest() && !b.isOverdue() }
 
 func (b *Book) isOverdue() bool { return b.check.asked && b.check.askedAt-b.check.joinedAt >= askFor }
 
-// awaitsPredecessor reports whether another process may have taken writes that neither the log nor the keepers have shown.
+// awaitsPredecessor reports whether another process may have taken writes that neither the log nor the replicas have shown.
 // That can turn true later, since seeds that restart together on empty disks at first take themselves for a new fleet.
 func (b *Book) awaitsPredecessor() bool { return b.awaited().until() > 0 }
 
@@ -232,7 +232,7 @@ func (b *Book) predecessor() (counted int64, sure bool) {
 	return c.counted, sure || c.hasNames
 }
 
-// rowsAreDue reports whether all that an earlier process has left with peers has had time to reach the keepers.
+// rowsAreDue reports whether all that an earlier process has left with peers has had time to reach the replicas.
 // The roster may know only an early epoch of that process, or none. Rows of later ones show that.
 func (b *Book) rowsAreDue() bool {
 	a, c, now, epochs := b.awaited(), &b.check, b.host.Now, b.host.Epochs
@@ -247,16 +247,16 @@ func (b *Book) rowsAreDue() bool {
 	return ago >= askFor || lacksNoEpoch && min(ago, now.Mono-c.absentAt) >= settle.ReturnsIn
 }
 
-// Behind reports whether keepers have shown that the recovered memos are out of date.
-func (b *Book) Behind() bool { return b.check.hasStaleMemos }
+// Behind reports whether replicas have shown that the recovered batch checkpoints are out of date.
+func (b *Book) Behind() bool { return b.check.hasStaleBatchCheckpoints }
 
 // HandOver sets what the process's last row carries for later ones.
 func (b *Book) HandOver(state []byte) { b.check.handOver = state }
 
-// HandedOver returns what earlier processes gave to HandOver, joined, as far as keepers have shown it.
+// HandedOver returns what earlier processes gave to HandOver, joined, as far as replicas have shown it.
 func (b *Book) HandedOver() []byte { return b.check.handedOver }
 
-// Check asks the keepers if that is due, and returns when it next may be. Call it once the node has joined.
+// Check asks the replicas if that is due, and returns when it next may be. Call it once the node has joined.
 func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Duration {
 	c := &b.check
 	if b.feeders.move.from == b.host.ID { // The change has been undone.
@@ -285,12 +285,12 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Du
 				c.answered, c.confirmed = true, true
 				b.feeders.lose(c.firstEpoch)
 			}
-			// A predecessor that is known to have run is awaited for as long as the keepers are out of reach.
+			// A predecessor that is known to have run is awaited for as long as the replicas are out of reach.
 			mayYetLearn := errors.Is(err, settle.ErrUnreached) && b.awaited().hasRun()
 			if !c.over && !mayYetLearn && !c.lacksOlder && (isLast && c.answered && b.rowsAreDue() || b.isOverdue()) {
 				b.endCheck()
 			}
-			if a := b.awaited(); !b.CheckingMemos() && c.logEnd > 0 && a.counted > c.logEnd+unsavedEpochs { // Only the roster has seen it.
+			if a := b.awaited(); !b.CheckingBatchCheckpoints() && c.logEnd > 0 && a.counted > c.logEnd+unsavedEpochs { // Only the roster has seen it.
 				b.fallBehind()
 			}
 			if t := &b.feeders; c.confirmed && t.unchecked.boots != nil {
@@ -351,8 +351,8 @@ func (b *Book) seal(p *Page) {
 		checkedFrom = 0
 	}
 	b.unsealed, p.marks = nil, b.feeders.marks(p.row.key, last, checkedFrom)
-	if b.memos.unmarked || b.check.handOver != nil {
-		b.memos.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: memoMark, Epoch: p.epoch, State: b.check.handOver})
+	if b.batchCheckpoints.unmarked || b.check.handOver != nil {
+		b.batchCheckpoints.unmarked, p.marks = false, append(p.marks, body.Mark{Feeder: batchCheckpointMark, Epoch: p.epoch, State: b.check.handOver})
 	}
 	if u := &b.feeders.unchecked; u.boots != nil && len(u.guessed.keys) > 0 {
 		p.marks = append(p.marks, body.Mark{Feeder: uncheckedMark, Epoch: p.epoch, State: u.append(nil)})
@@ -380,8 +380,8 @@ func (b *Book) take(w *Write, p *Page, epoch int64) {
 	if f := b.feeders.byID[named.ID]; f != nil {
 		f.doubt = b.doubtOf(f)
 	}
-	if b.feeders.take(named, epoch, b.open, entry, p.ticket); w.Memo != nil {
-		b.feeders.lastMemo, b.feeders.changed = entry, true
+	if b.feeders.take(named, epoch, b.open, entry, p.ticket); w.BatchCheckpoint != nil {
+		b.feeders.lastBatchCheckpoint, b.feeders.changed = entry, true
 	}
 	b.feeders.note(named, p.row.key, p.follows, p.row.last)
 	if b.noteGuess(w, epoch); named.ID != "" {

@@ -10,7 +10,7 @@ import (
 	"peerstat/internal/protocol/settle"
 )
 
-// The predecessor has run for five minutes, and its last row is not with the keepers.
+// The predecessor has run for five minutes, and its last row is not with the replicas.
 func TestHowLongAProcessWaitsForItsPredecessorsLastRow(t *testing.T) {
 	const epochsRun, unknown = 30, -1
 	for name, c := range map[string]struct {
@@ -19,7 +19,7 @@ func TestHowLongAProcessWaitsForItsPredecessorsLastRow(t *testing.T) {
 		away, joinsAfter time.Duration
 		want             time.Duration
 	}{
-		"the keepers have every epoch":    {want: settle.ReturnsIn},
+		"the replicas have every epoch":   {want: settle.ReturnsIn},
 		"the node is slow to join":        {joinsAfter: 19 * time.Second, want: settle.ReturnsIn},
 		"it starts inside a cut":          {joinsAfter: 3 * time.Minute, rosterLacks: unknown, want: 2 * time.Minute},
 		"the roster is behind the rows":   {rosterLacks: epochsRun, want: 2 * time.Minute},

@@ -3,7 +3,7 @@
 // Each row is one stream of the log. A write is an entry, a close uses up one more number, and a row weighs as much
 // as its last number. After each close the row so far is a checkpoint of the stream. So the next process rebuilds a
 // row from its last checkpoint and the writes after that, and the result never outweighs a copy that has more.
-// Where some of those writes are missing, it starts from the keepers' copy (gaps.go).
+// Where some of those writes are missing, it starts from the replicas' copy (gaps.go).
 //
 // A write that no live answer will have goes into a row of its own, under a made-up boot, which counts no node.
 // If its minute has ended, the key also says when it was booked. Writes that are too old for minutes share a row by the hour.
@@ -35,7 +35,7 @@ import (
 	"peerstat/internal/protocol/wal"
 )
 
-// keptFor is how long a row stays in the log at least, after a peer has taken it. As a rule all its keepers have it by then.
+// keptFor is how long a row stays in the log at least, after a peer has taken it. As a rule all its replicas have it by then.
 const keptFor = time.Minute
 
 // Host is what a Book needs of its node.
@@ -113,10 +113,10 @@ type Book struct {
 	// rereadAt is when the unread rows that the log has failed to give are tried again.
 	rereadAt time.Duration
 
-	undated undated
-	feeders feeders
-	check   check
-	memos   memos
+	undated          undated
+	feeders          feeders
+	check            check
+	batchCheckpoints batchCheckpoints
 	// spanned has, for each metric, the latest loss after which NoteUndated has seen it.
 	spanned map[summary.Key]int64
 }
@@ -195,7 +195,7 @@ func (b *Book) booked(key settle.Key) settle.Key {
 
 // Step starts the work that is due. It has no time of its own: a node calls it at each close, and that is often enough.
 func (b *Book) Step() {
-	if b.feeders.lostWrites && b.open != 0 && b.age() > memosLast {
+	if b.feeders.lostWrites && b.open != 0 && b.age() > batchCheckpointsLast {
 		b.feeders.lostWrites, b.feeders.changed = false, true
 		b.saveIndexes()
 	}
@@ -265,7 +265,7 @@ func (b *Book) addPages() bool {
 		return false
 	}
 	// Rows leave once their writes are synced. Otherwise a power cut could leave a log that
-	// lacks writes which keepers have, but whose later entries outweigh the keepers' copy.
+	// lacks writes which replicas have, but whose later entries outweigh the replicas' copy.
 	synced := wal.Needless
 	if slices.ContainsFunc(additions, func(a addition) bool { return slices.ContainsFunc(a.closed, (*Page).needsSync) }) {
 		synced = b.log.Barrier()
@@ -325,7 +325,7 @@ func (b *Book) logRows(rows []settle.Row) {
 // saveIndexes must come before any entries are removed.
 func (b *Book) saveIndexes() {
 	b.feeders.save(b.log)
-	b.saveMemos()
+	b.saveBatchCheckpoints()
 }
 
 // add returns the row's body with some more pages, or nil if it has nothing.

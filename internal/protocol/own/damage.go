@@ -59,7 +59,7 @@ func (s *survivors) add(row settle.Row, covered uint64) {
 	s.closed, s.covered[streamOf(row.Key)] = append(s.closed, row), covered
 }
 
-// noteDamage flags a row's minute as incomplete. The flag has a key of its own, since a keeper may have an earlier copy of the row.
+// noteDamage flags a row's minute as incomplete. The flag has a key of its own, since a replica may have an earlier copy of the row.
 func (b *Book) noteDamage(key settle.Key, epochs clock.Epochs) {
 	first, last := epochs.OfMinutes(key.Start/60, 1)
 	b.damaged = append(b.damaged, damagedRow{key, first})
@@ -81,7 +81,7 @@ func (b *Book) mayListLostWrites(epoch int64, in settle.Key) bool {
 }
 
 // recallFeeders brings the table up to date. A feeder whose last write is missing is known only as far as the rows show it,
-// and the keepers are asked as on an empty disk.
+// and the replicas are asked as on an empty disk.
 func (b *Book) recallFeeders(found *survivors, epochs clock.Epochs) {
 	t := &b.feeders
 	for _, id := range found.ids {
@@ -93,11 +93,11 @@ func (b *Book) recallFeeders(found *survivors, epochs clock.Epochs) {
 			t.sound = false
 		}
 	}
-	if b.check.covered[t.lastMemo.stream] < t.lastMemo.number {
-		b.hasLost(t.lastMemo, found.covered, epochs)
+	if b.check.covered[t.lastBatchCheckpoint.stream] < t.lastBatchCheckpoint.number {
+		b.hasLost(t.lastBatchCheckpoint, found.covered, epochs)
 	}
 	if b.damaged != nil {
-		t.lastMemo = entryRef{} // lostWrites stands for it.
+		t.lastBatchCheckpoint = entryRef{} // lostWrites stands for it.
 	}
 	if b.damaged != nil || !t.sound {
 		b.recallMarks(found)
@@ -125,7 +125,7 @@ func (b *Book) hasLost(write entryRef, covered map[string]uint64, epochs clock.E
 	return true
 }
 
-// LostWrites reports whether damage may have taken writes that a memo, or any other note of an earlier process, says were taken.
+// LostWrites reports whether damage may have taken writes that any checkpoint of an earlier process says were taken.
 func (b *Book) LostWrites() bool { return b.feeders.lostWrites }
 
 func (b *Book) recallMarks(found *survivors) {

@@ -179,7 +179,7 @@ func digits(total uint64) (text string) {
 	return text
 }
 
-// Nobody sends these again, and keepers have an earlier copy of their row.
+// Nobody sends these again, and replicas have an earlier copy of their row.
 func TestACrashedEpochOutlastsDamageToItsRow(t *testing.T) {
 	flood := &summary.Batch{Distributions: map[string][]float64{"d": make([]float64, 1000)}}
 	for name, floods := range map[string]int{"a quiet node": 0, "a flood, whose entries are removed": 3000} {
@@ -233,14 +233,14 @@ func TestWritesOutlastDamageToTheIdleEpochsBeforeThem(t *testing.T) {
 }
 
 // A running total would count again from the base in an older one.
-func TestNoMemoIsCurrentOnceDamageHasTakenALaterOne(t *testing.T) {
+func TestNoBatchCheckpointIsCurrentOnceDamageHasTakenALaterOne(t *testing.T) {
 	for name, damage := range map[string]func(h *host){
 		"a file of writes is cut short": func(h *host) {
 			name := h.files(".log")[0]
 			data, _ := h.disk.Dir("log").Read(name)
 			h.damage(name, func(int) int { return strings.Index(string(data), "last") }, true)
 		},
-		"a file of memos is spoiled": func(h *host) {
+		"a file of batch checkpoints is spoiled": func(h *host) {
 			h.start(false)
 			h.damage("memos3.snapshot", middle, false)
 		},
@@ -254,9 +254,9 @@ func TestNoMemoIsCurrentOnceDamageHasTakenALaterOne(t *testing.T) {
 		damage(h)
 		for range 2 {
 			h.start(false)
-			_, current := h.book.Memos()
+			_, current := h.book.BatchCheckpoints()
 			if h.check(nil); current > 0 && !h.book.Behind() {
-				t.Errorf("%s, and %d memos are current", name, current)
+				t.Errorf("%s, and %d batch checkpoints are current", name, current)
 			}
 			h.settle()
 			h.isDamaged = false
@@ -265,7 +265,7 @@ func TestNoMemoIsCurrentOnceDamageHasTakenALaterOne(t *testing.T) {
 }
 
 func (h *host) note(text string) {
-	h.page.Log(&own.Write{Memo: []byte(text), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
+	h.page.Log(&own.Write{BatchCheckpoint: []byte(text), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
 	h.log.Flush()
 }
 
@@ -296,12 +296,12 @@ func (h *host) damageSome(random *rand.Rand) (damaged []string) {
 	return damaged
 }
 
-func TestNoMemoOutlastsItsWriteUnnoticed(t *testing.T) {
+func TestNoBatchCheckpointOutlastsItsWriteUnnoticed(t *testing.T) {
 	for seed := range uint64(500) {
 		h, random := newHost(t), rand.New(rand.NewPCG(seed, 6))
 		write := func() {
 			w := h.encoded(count(1), own.Feeder{})
-			w.Memo = []byte("m")
+			w.BatchCheckpoint = []byte("m")
 			_ = h.readings.Add(w.Batches...)
 			h.page.Log(w)
 		}
@@ -318,10 +318,10 @@ func TestNoMemoOutlastsItsWriteUnnoticed(t *testing.T) {
 		h.cut = false
 		h.start(false)
 		h.start(false)
-		memos, _ := h.book.Memos()
+		batchCheckpoints, _ := h.book.BatchCheckpoints()
 		h.settle()
-		if lost := h.book.LostWrites(); !lost && uint64(len(memos)) > h.total() || lost && damaged == nil {
-			t.Errorf("seed %d: with %q damaged, %d memos have %d writes, and lost is %v", seed, damaged, len(memos), h.total(), lost)
+		if lost := h.book.LostWrites(); !lost && uint64(len(batchCheckpoints)) > h.total() || lost && damaged == nil {
+			t.Errorf("seed %d: with %q damaged, %d batch checkpoints have %d writes, and lost is %v", seed, damaged, len(batchCheckpoints), h.total(), lost)
 		}
 		h.now.Mono += time.Hour
 		h.settle()

@@ -65,12 +65,12 @@ func (b *Book) NoteUndated(w *Write, isFlagged bool) {
 	}
 }
 
-// doubtOf adds the doubt about a position that only keepers had. While this id was away, the node may have read on from it under
+// doubtOf adds the doubt about a position that only replicas had. While this id was away, the node may have read on from it under
 // another name or region, which leaves no trace here. That bears only on what the feeder dates before this process.
 func (b *Book) doubtOf(f *feeder) doubt {
 	d, before := f.doubt, b.check.firstEpoch-1
-	isFromKeepers := f.isLearnt || b.feeders.isCopy && b.feeders.isInherited(f)
-	if isFromKeepers && f.goesOnFrom() != "" && f.at+b.epochsIn(restartsIn) <= before {
+	isFromReplicas := f.isLearnt || b.feeders.isCopy && b.feeders.isInherited(f)
+	if isFromReplicas && f.goesOnFrom() != "" && f.at+b.epochsIn(restartsIn) <= before {
 		if d.lostIn == 0 {
 			d.resumedIn = f.at
 		}

@@ -85,15 +85,15 @@ type feeders struct {
 	seat, machine uint32
 	move          move
 	unchecked     unchecked
-	// node is the id whose keepers can tell whether the table is behind. After a change of region or name it stays the old id until they have replied.
+	// node is the id whose replicas can tell whether the table is behind. After a change of region or name it stays the old id until they have replied.
 	node ident.ID
 	// joinedIn is the epoch in which the log's first process joined. Until its first close nothing else dates the log.
 	joinedIn int64
 	// gap is what the table may lack of earlier processes.
 	gap gap
-	// lastMemo locates the last write that had a memo. lostWrites is set from any damage on, until a process has outlived the memos of that time.
-	lastMemo   entryRef
-	lostWrites bool
+	// lastBatchCheckpoint locates the last write that had a batch checkpoint. lostWrites is set from any damage on, until a process has outlived the batch checkpoints of that time.
+	lastBatchCheckpoint entryRef
+	lostWrites          bool
 }
 
 type feeder struct {
@@ -118,7 +118,7 @@ type feeder struct {
 	borrowed uint64
 	// unmarked is set until a page has a mark of its last write.
 	unmarked bool
-	// isLearnt is set while all that is known of it is from keepers.
+	// isLearnt is set while all that is known of it is from replicas.
 	isLearnt bool
 	used     uint64
 }
@@ -349,8 +349,8 @@ func (t *feeders) of(id string) *feeder { return cmp.Or(t.byID[id], new(feeder))
 
 // release notes that a stream leaves the log, so that the next process does not miss it.
 func (t *feeders) release(stream string) {
-	if t.lastMemo.stream == stream {
-		t.lastMemo, t.changed = entryRef{}, true
+	if t.lastBatchCheckpoint.stream == stream {
+		t.lastBatchCheckpoint, t.changed = entryRef{}, true
 	}
 	for _, f := range t.byID {
 		if f.entry.stream == stream {

@@ -37,7 +37,7 @@ func (h *host) expectFate(id string, sequence uint64, want string) {
 	}
 }
 
-// redeploy stops the process cleanly, and starts one on an empty disk that asks its keepers.
+// redeploy stops the process cleanly, and starts one on an empty disk that asks its replicas.
 func (h *host) redeploy() {
 	h.check(nil)
 	h.stopping = true
@@ -112,8 +112,8 @@ func TestTheDoubtAboutALostLogOutlastsTheProcessThatHadIt(t *testing.T) {
 	h.write(count(1), own.Feeder{ID: "f", Sequence: 1})
 	h.disk, h.counted = new(disktest.Disk), h.epoch
 	h.start(false)
-	if h.askFor(10*time.Minute, settle.ErrUnreached); !h.book.Checking() || h.book.CheckingMemos() {
-		t.Error("with the keepers out of reach, named writes must wait, and memos must not")
+	if h.askFor(10*time.Minute, settle.ErrUnreached); !h.book.Checking() || h.book.CheckingBatchCheckpoints() {
+		t.Error("with the replicas out of reach, named writes must wait, and batch checkpoints must not")
 	}
 	if h.askFor(2*time.Second, nil); h.book.Checking() {
 		t.Fatal("it still waits")

@@ -10,10 +10,10 @@ import (
 )
 
 // A full disk, damage or an unpacked backup can leave a gap among a row's entries. If the row was sent after the gap began,
-// keepers have writes that the log lacks, and the log has later ones, so neither copy may replace the other.
-// Such a row is held back, and rebuilt from the keepers' copy and the entries after that.
+// replicas have writes that the log lacks, and the log has later ones, so neither copy may replace the other.
+// Such a row is held back, and rebuilt from the replicas' copy and the entries after that.
 
-// mendGap is how often the keepers are asked for it.
+// mendGap is how often the replicas are asked for it.
 const mendGap = 2 * time.Second
 
 // rebuilding is a row of an earlier process: some copy of it, and the log's entries after that.
@@ -84,14 +84,14 @@ func (b *Book) holdGapped() {
 	}
 }
 
-// mending is the search for the keepers' copies of the rows that have gaps.
+// mending is the search for the replicas' copies of the rows that have gaps.
 type mending struct {
-	// reads are under way. askAt is the earliest for more, and until dueAt a copy may have yet to reach the keepers.
+	// reads are under way. askAt is the earliest for more, and until dueAt a copy may have yet to reach the replicas.
 	reads        int
 	askAt, dueAt time.Duration
 }
 
-// Mend asks the keepers for the rows that have gaps if that is due, and returns when it next may be. Call it once the node has joined.
+// Mend asks the replicas for the rows that have gaps if that is due, and returns when it next may be. Call it once the node has joined.
 // It gives up on a heavier copy only while the node is part of a majority. To wait for every node would never end in a large fleet.
 func (b *Book) Mend(read func(settle.Query, func([]settle.Row, error))) time.Duration {
 	m, now := &b.mending, b.host.Now
@@ -102,7 +102,7 @@ func (b *Book) Mend(read func(settle.Query, func([]settle.Row, error))) time.Dur
 		isLast := now.Mono >= m.dueAt
 		m.reads = len(b.gapped)
 		for _, r := range slices.Clone(b.gapped) {
-			read(settle.Query{Shelf: r.row.Shelf(), From: r.row.Start, To: r.row.End()}, func(copies []settle.Row, err error) {
+			read(settle.Query{Shard: r.row.Shard(), From: r.row.Start, To: r.row.End()}, func(copies []settle.Row, err error) {
 				b.mend(r, copies, isLast && err == nil)
 			})
 		}

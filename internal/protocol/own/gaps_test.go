@@ -11,7 +11,7 @@ import (
 	"peerstat/internal/protocol/settle"
 )
 
-// readKept is a read of the keepers' rows.
+// readKept is a read of the replicas' rows.
 func (h *host) readKept(q settle.Query, done func([]settle.Row, error)) {
 	if h.cut {
 		done(nil, settle.ErrUnreached)
@@ -26,7 +26,7 @@ func (h *host) replace(file string, data []byte) {
 	}
 }
 
-func TestARowWithAGapTakesNothingFromKeepersAndLosesNoLoggedWrite(t *testing.T) {
+func TestARowWithAGapTakesNothingFromReplicasAndLosesNoLoggedWrite(t *testing.T) {
 	for _, isLate := range []bool{false, true} {
 		for _, cutEpochs := range []int{0, 30} {
 			h := newHost(t)
@@ -52,13 +52,13 @@ func TestARowWithAGapTakesNothingFromKeepersAndLosesNoLoggedWrite(t *testing.T) 
 			}
 			h.cut = false
 			if h.settle(); h.total() != 111 {
-				t.Errorf("with late writes %v and a cut of %d epochs, keepers have %d of 111", isLate, cutEpochs, h.total())
+				t.Errorf("with late writes %v and a cut of %d epochs, replicas have %d of 111", isLate, cutEpochs, h.total())
 			}
 		}
 	}
 }
 
-func TestARowWithAGapIsDeliveredThoughKeepersHaveNoCopy(t *testing.T) {
+func TestARowWithAGapIsDeliveredThoughReplicasHaveNoCopy(t *testing.T) {
 	h := newHost(t)
 	h.cut, h.lacksNodes = true, true
 	h.disk.Fail(errFull)
@@ -72,7 +72,7 @@ func TestARowWithAGapIsDeliveredThoughKeepersHaveNoCopy(t *testing.T) {
 		h.settle()
 	}
 	if h.total() != 10 {
-		t.Errorf("keepers have %d, and 10 were logged", h.total())
+		t.Errorf("replicas have %d, and 10 were logged", h.total())
 	}
 }
 
@@ -85,7 +85,7 @@ func TestAnEpochThatWasSatOutIsNoGap(t *testing.T) {
 	h.write(count(1), own.Feeder{})
 	h.start(false)
 	if h.close(); len(h.kept) == 0 || h.total() != 1 {
-		t.Error("the write waits for the keepers")
+		t.Error("the write waits for the replicas")
 	}
 }
 
@@ -138,7 +138,7 @@ func TestTheRowsInALogOfe10c37fdOpenWhole(t *testing.T) {
 	h.epoch += 10
 	h.start(false)
 	if h.settle(); h.total() != 11_111_111_111 {
-		t.Errorf("keepers have %d", h.total())
+		t.Errorf("replicas have %d", h.total())
 	}
 }
 
@@ -157,6 +157,6 @@ func TestABackupThatIsUnpackedOverTheLogTakesNoLaterWrite(t *testing.T) {
 	}
 	h.start(false)
 	if h.settle(); h.total() != 111 {
-		t.Errorf("keepers have %d of 111", h.total())
+		t.Errorf("replicas have %d of 111", h.total())
 	}
 }

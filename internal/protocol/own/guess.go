@@ -12,7 +12,7 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// Until keepers among a majority have said whether its log is behind, a process trusts the log and takes writes. Those are guesses: they may repeat
+// Until replicas among a majority have said whether its log is behind, a process trusts the log and takes writes. Those are guesses: they may repeat
 // the writes of a process that the log knows nothing of, and are flagged if one turns up. The state of this check is logged, so later
 // processes carry it on until one has the reply. It is in a mark too, in case the log is lost before that.
 
@@ -96,7 +96,7 @@ func (b *Book) beginUnchecked() {
 // noteGuess takes a write of some epoch, which repeats another if the log proves to be behind.
 func (b *Book) noteGuess(w *Write, epoch int64) {
 	t := &b.feeders
-	if !b.check.wanted || b.check.confirmed || w.Feeder.ID == "" && w.Memo == nil {
+	if !b.check.wanted || b.check.confirmed || w.Feeder.ID == "" && w.BatchCheckpoint == nil {
 		return
 	}
 	if end := b.check.logEnd; end > 0 { // A backlog is of any minute since.
@@ -113,14 +113,14 @@ func (u *unchecked) isUnknown(boot uint32, epoch int64) bool {
 }
 
 // retract follows the news that a process which the log lacked has taken writes up to some epoch. It flags the guessed writes, which may repeat those.
-// If the log is older than that process, the log's memos are out of date.
+// If the log is older than that process, the log's batch checkpoints are out of date.
 // Its recovered writes are then flagged too, since that process may have taken them again.
 func (b *Book) retract(until int64) {
 	c, u := &b.check, &b.feeders.unchecked
-	if c.logEnd > 0 && until > max(u.since, b.feeders.joinedIn) && !c.hasStaleMemos {
-		c.hasStaleMemos = true
-		b.memos.last++ // The gap tells every later process too.
-		b.noteMemo([]byte{})
+	if c.logEnd > 0 && until > max(u.since, b.feeders.joinedIn) && !c.hasStaleBatchCheckpoints {
+		c.hasStaleBatchCheckpoints = true
+		b.batchCheckpoints.last++ // The gap tells every later process too.
+		b.noteBatchCheckpoint([]byte{})
 		b.flag(&c.recovered)
 	}
 	u.guessed.last = max(u.guessed.last, b.open)

@@ -33,7 +33,7 @@ func TestASnapshotThatWasBelievedInsideACutIsFlaggedByALaterProcess(t *testing.T
 			h.epoch += 200
 			h.now.Wall = epochs.Open(h.epoch + 1)
 			h.start(false)
-			if h.askKeepersFor(10 * time.Second); writes {
+			if h.askReplicasFor(10 * time.Second); writes {
 				h.write(count(1), own.Feeder{ID: "f", Sequence: h.book.Latest("f").Sequence + 1})
 			}
 			h.stop()
@@ -132,7 +132,7 @@ func TestARetryIsKnownDaysLaterThoughOtherProcessesRanMeanwhile(t *testing.T) {
 			h.disk = new(disktest.Disk)
 		}
 		h.start(false)
-		h.askKeepersFor(time.Second)
+		h.askReplicasFor(time.Second)
 		h.expectFate("f", 1, "a duplicate")
 		h.expectFate("g", 1, "new")
 	}
@@ -173,8 +173,8 @@ func TestOnlyNamedWritesWaitForOldRows(t *testing.T) {
 			h.readKept(q, done)
 		}
 	})
-	if !h.book.Checking() || h.book.CheckingMemos() {
-		t.Errorf("named writes wait (%v), and memos (%v)", h.book.Checking(), h.book.CheckingMemos())
+	if !h.book.Checking() || h.book.CheckingBatchCheckpoints() {
+		t.Errorf("named writes wait (%v), and batch checkpoints (%v)", h.book.Checking(), h.book.CheckingBatchCheckpoints())
 	}
 	reply(nil, nil)
 	if h.expectFate("f", 1, "new"); h.book.Checking() {

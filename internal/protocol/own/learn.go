@@ -21,7 +21,7 @@ type signed struct {
 func (m signed) isFeeders() bool { return isFeeders(m.Mark) }
 
 func isFeeders(m body.Mark) bool {
-	return m.Feeder != memoMark && hasWrites(m)
+	return m.Feeder != batchCheckpointMark && hasWrites(m)
 }
 
 // hasWrites reports whether a mark stands for some that were taken in its epoch.
@@ -101,7 +101,7 @@ func (b *Book) learn(rows []settle.Row) {
 	b.heedGuesses(marks)
 }
 
-// learnMarks sorts the marks of earlier processes, the newest first, and takes the feeders' positions and memos from them.
+// learnMarks sorts the marks of earlier processes, the newest first, and takes the feeders' positions and batch checkpoints from them.
 func (b *Book) learnMarks(marks []signed) {
 	c := &b.check
 	slices.SortStableFunc(marks, func(a, b signed) int { return cmp.Compare(b.Epoch, a.Epoch) })
@@ -116,7 +116,7 @@ func (b *Book) learnMarks(marks []signed) {
 				lacking = b.lacking(m.Mark)
 			}
 			b.feeders.learn(m.Mark, lacking, m.row.Boot, b.ownUntil(), b.mayListLostWrites(m.Epoch, m.row))
-		} else if m.Feeder == memoMark && m.Epoch > c.firstEpoch-b.epochsIn(lookBack) && !bytes.Contains(c.handedOver, m.State) {
+		} else if m.Feeder == batchCheckpointMark && m.Epoch > c.firstEpoch-b.epochsIn(lookBack) && !bytes.Contains(c.handedOver, m.State) {
 			c.handedOver = slices.Concat(c.handedOver, m.State)
 		}
 	}

@@ -83,7 +83,7 @@ func (b *Book) hasLogOf(t body.Tenure) bool {
 }
 
 // makeUpFor is for one of the folder's processes, whose full disk has cost the log its table. Of the epochs that neither the log
-// nor the keepers have, nothing more can come. A process that followed it may have ended before it could say so.
+// nor the replicas have, nothing more can come. A process that followed it may have ended before it could say so.
 // It reports whether it has made up for them now.
 func (b *Book) makeUpFor(t body.Tenure, isLast bool) bool {
 	n, first, last := &b.namesakes, max(t.Last, b.check.logEnd)+1, b.check.firstEpoch-1

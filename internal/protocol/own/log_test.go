@@ -13,7 +13,7 @@ import (
 func TestALogIsKnownToBeBehindWhicheverFileMeetsTheFullDiskFirst(t *testing.T) {
 	h := newHost(t)
 	note := func(text string) {
-		h.page.Log(&own.Write{Memo: []byte(text), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
+		h.page.Log(&own.Write{BatchCheckpoint: []byte(text), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
 	}
 	h.write(count(1), own.Feeder{ID: "f", Sequence: 1, Position: "old"})
 	h.settle()
@@ -26,13 +26,13 @@ func TestALogIsKnownToBeBehindWhicheverFileMeetsTheFullDiskFirst(t *testing.T) {
 	h.settle()
 	h.disk.Fail(nil)
 	h.start(false)
-	if _, current := h.book.Memos(); h.total() != 2 || current != 0 || h.book.Latest("f").Position != "" {
-		t.Errorf("keepers have %d of 2 writes, and the log gives %d current memos and the position %q", h.total(), current, h.book.Latest("f").Position)
+	if _, current := h.book.BatchCheckpoints(); h.total() != 2 || current != 0 || h.book.Latest("f").Position != "" {
+		t.Errorf("replicas have %d of 2 writes, and the log gives %d current batch checkpoints and the position %q", h.total(), current, h.book.Latest("f").Position)
 	}
 }
 
 // Each write adds its own power of three, so the total's digits say how often each was counted.
-func TestADamagedFileDoublesNoWriteAndTakesNoneFromKeepers(t *testing.T) {
+func TestADamagedFileDoublesNoWriteAndTakesNoneFromReplicas(t *testing.T) {
 	for seed := range uint64(300) {
 		h, random := newHost(t), rand.New(rand.NewPCG(seed, 2))
 		amount, writes := uint64(1), uint64(0)
@@ -93,6 +93,6 @@ func TestInheritedRowsOutlastACrashBeforeAnyPeerHasThem(t *testing.T) {
 	h.cut = false
 	h.start(false)
 	if h.settle(); h.total() != 7 {
-		t.Errorf("keepers have %d of 7", h.total())
+		t.Errorf("replicas have %d of 7", h.total())
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// errOlderDue says that a first read has left the older rows to the next. Memos are too young to wait for those.
+// errOlderDue says that a first read has left the older rows to the next. Batch checkpoints are too young to wait for those.
 var errOlderDue = errors.New("older rows have yet to be read")
 
 // readOwnRows reads those of the other processes that may have run before this one, or beside it at first.
@@ -34,7 +34,7 @@ func (b *Book) readOwnRows(read func(settle.Query, func([]settle.Row, error)), d
 		}
 		var queries []settle.Query
 		if former := q; b.feeders.hasMoved(b.host.ID) {
-			former.Shelf, former.Of = settle.Source{ID: b.feeders.node}.Shelf(), b.feeders.node
+			former.Shard, former.Of = settle.Source{ID: b.feeders.node}.Shard(), b.feeders.node
 			queries = append(queries, former)
 		}
 		if older, isDue := b.olderRows(q, rows); isDue && c.asked {
@@ -85,11 +85,11 @@ func readAll(read func(settle.Query, func([]settle.Row, error)), queries []settl
 	})
 }
 
-// rowsSince asks for the rows on the node's own shelf, without their figures.
+// rowsSince asks for the rows on the node's own history shard, without their figures.
 func (b *Book) rowsSince(from time.Duration) settle.Query {
 	now := b.host.Now.Wall
-	if now-from > time.Hour { // Keepers have only the hours of old minutes.
+	if now-from > time.Hour { // Replicas have only the hours of old minutes.
 		from = from.Truncate(time.Hour)
 	}
-	return settle.Query{Shelf: settle.Source{ID: b.host.ID}.Shelf(), From: int64(max(from, 0) / time.Second), To: int64((now + 2*time.Minute) / time.Second), Metrics: []string{"-"}}
+	return settle.Query{Shard: settle.Source{ID: b.host.ID}.Shard(), From: int64(max(from, 0) / time.Second), To: int64((now + 2*time.Minute) / time.Second), Metrics: []string{"-"}}
 }

@@ -11,7 +11,7 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// A node that changes its name or region gets other keepers, and to the former ones it is merely down. If the change is undone without
+// A node that changes its name or region gets other replicas, and to the former ones it is merely down. If the change is undone without
 // its folder, nothing would show that the feeders have gone on. So a process that finds the log of another id leaves a mark under that id.
 
 // movedMark is that mark. Its state is a bool, which is set if its process took that node's place, and is no clone. No feeder has this name.
@@ -59,10 +59,10 @@ func (b *Book) recallFormer(keys []settle.Key, epochs clock.Epochs) {
 // markMove comes before a write is logged. A process that no feeder and no sender of totals has reached has made nothing out of date.
 func (b *Book) markMove(w *Write) {
 	t, m := &b.feeders, &b.feeders.move
-	if m.from == (ident.ID{}) || w.Feeder.ID == "" && w.Memo == nil || b.open == 0 {
+	if m.from == (ident.ID{}) || w.Feeder.ID == "" && w.BatchCheckpoint == nil || b.open == 0 {
 		return
 	}
-	if m.from != b.host.ID && (len(t.byID) > 0 || b.memos.last > 0) {
+	if m.from != b.host.ID && (len(t.byID) > 0 || b.batchCheckpoints.last > 0) {
 		b.madeUp, m.markedIn = b.madeUp+1, b.open
 		figures := body.Marked(nil, b.open, []body.Mark{{Feeder: movedMark, Epoch: b.open, State: wire.AppendBool(nil, m.isHeir)}})
 		b.Inherit([]settle.Row{{Key: settle.OwnKey(m.from, b.madeUpBoot(b.madeUp), b.host.Epochs, b.open), Weight: 1, Body: figures.Bytes()}})

@@ -14,11 +14,11 @@ import (
 	"peerstat/internal/testtool/known"
 )
 
-// live has a process ask its keepers, write the next number of "f" with a position and a memo, and stop.
+// live has a process ask its replicas, write the next number of "f" with a position and a batch checkpoint, and stop.
 func (h *host) live(position string) {
 	h.check(nil)
 	h.write(count(1), own.Feeder{ID: "f", Sequence: h.book.Latest("f").Sequence + 1, Position: position})
-	h.page.Log(&own.Write{Memo: []byte(position), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
+	h.page.Log(&own.Write{BatchCheckpoint: []byte(position), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
 	h.stop()
 }
 
@@ -69,9 +69,9 @@ func TestAPositionIsNotGivenOnceAnotherIDHasReadOn(t *testing.T) {
 				between := h.epoch - 1
 				for range 2 {
 					h.start(false)
-					_, current := h.book.Memos()
+					_, current := h.book.BatchCheckpoints()
 					if h.askFor(2*time.Second, nil); h.book.Checking() || h.book.Latest("f").Position != "" || !h.mayRepeat(between) || current > 0 && !h.book.Behind() {
-						t.Errorf("it waits, flags nothing, believes its memos or goes on from %+v", h.book.Latest("f"))
+						t.Errorf("it waits, flags nothing, believes its batch checkpoints or goes on from %+v", h.book.Latest("f"))
 					}
 					h.stop()
 				}
@@ -170,7 +170,7 @@ func TestAPositionIsNotGivenOnceAnotherIDHasReadOnOnAnUnknownMachine(t *testing.
 }
 
 // The disk is a snapshot, and the node ran on in its former region.
-func TestTheKeepersOfAFormerIDAreAskedUntilTheyReply(t *testing.T) {
+func TestTheReplicasOfAFormerIDAreAskedUntilTheyReply(t *testing.T) {
 	h := newHost(t)
 	h.live("old")
 	old := h.disk.Clone()
@@ -179,7 +179,7 @@ func TestTheKeepersOfAFormerIDAreAskedUntilTheyReply(t *testing.T) {
 	h.disk, h.region = old, "s"
 	h.start(false)
 	h.book.Check(func(q settle.Query, done func([]settle.Row, error)) {
-		if q.Shelf == (settle.Source{ID: ident.Of("r", "a")}).Shelf() {
+		if q.Shard == (settle.Source{ID: ident.Of("r", "a")}).Shard() {
 			done(nil, settle.ErrUnreached)
 		} else {
 			done(nil, nil)
@@ -190,11 +190,11 @@ func TestTheKeepersOfAFormerIDAreAskedUntilTheyReply(t *testing.T) {
 	}
 }
 
-// The original has only memos, so its first process has never asked its keepers.
+// The original has only batch checkpoints, so its first process has never asked its replicas.
 func TestACloneBesideARunningOriginalCostsItNothing(t *testing.T) {
 	for _, keepsDisk := range []bool{true, false} {
 		h := newHost(t)
-		h.page.Log(&own.Write{Memo: []byte("a total"), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
+		h.page.Log(&own.Write{BatchCheckpoint: []byte("a total"), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
 		h.settle()
 		clone := &host{t: t, disk: h.disk.Clone(), kept: h.kept, epoch: h.epoch, boot: 100, region: "r", name: "b"}
 		clone.start(true)
@@ -207,7 +207,7 @@ func TestACloneBesideARunningOriginalCostsItNothing(t *testing.T) {
 		}
 		h.start(false)
 		if h.check(nil); h.book.Behind() {
-			t.Error("its memos pass for old")
+			t.Error("its batch checkpoints pass for old")
 		}
 		h.expectFate("f", 1, "new")
 	}
@@ -239,7 +239,7 @@ func TestACloneOfAStoppedNodeCostsItNoBacklog(t *testing.T) {
 		h.epoch = clone.epoch + 1
 		h.start(false)
 		if h.check(nil); h.book.Behind() || h.book.Latest("f").Position != "old" {
-			t.Errorf("%s: the original's memos pass for old (%v), and its latest is %+v", name, h.book.Behind(), h.book.Latest("f"))
+			t.Errorf("%s: the original's batch checkpoints pass for old (%v), and its latest is %+v", name, h.book.Behind(), h.book.Latest("f"))
 		}
 	}
 }

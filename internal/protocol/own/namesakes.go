@@ -18,11 +18,11 @@ import (
 // Another process of the node's name that has fallen silent may have crashed, or be cut off and still take writes. So it is owed
 // as a silent node is, until it is seen to have ended: it stopped, an operator forgot it, or a later process has its log or its seat.
 // An ephemeral one is written off when it ages out.
-// The roster says whether there may be one, the keepers' rows say which, and this process's pages claim its epochs.
+// The roster says whether there may be one, the replicas' rows say which, and this process's pages claim its epochs.
 
 const (
 	tenureStream = "tenure"
-	// While any is awaited, the keepers are asked at half the time since it was suspected, but at least every lookGap.
+	// While any is awaited, the replicas are asked at half the time since it was suspected, but at least every lookGap.
 	lookGap = 10 * time.Second
 	// A busy node's rows may be lagsBy behind its last sighting.
 	lagsBy = 3 * time.Minute
@@ -75,7 +75,7 @@ type namesakes struct {
 // namesake is a disk that is awaited. The disk zero is that of a process which only the roster has seen.
 type namesake struct {
 	disk uint32
-	// last is its last epoch that keepers have. Those from first to claimed have been claimed, and none after until will be.
+	// last is its last epoch that replicas have. Those from first to claimed have been claimed, and none after until will be.
 	last, first, claimed, until int64
 	ephemeral                   bool
 }
@@ -234,7 +234,7 @@ func (b *Book) explain(stoppedIn int64) {
 	}
 }
 
-// Watch asks the keepers for the rows of the node's name if that is due, and returns when it next may be. Call it once the node has joined.
+// Watch asks the replicas for the rows of the node's name if that is due, and returns when it next may be. Call it once the node has joined.
 func (b *Book) Watch(read func(settle.Query, func([]settle.Row, error))) time.Duration {
 	n, now := &b.namesakes, b.host.Now
 	if b.open == 0 || b.host.Stopping() {

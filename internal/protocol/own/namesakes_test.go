@@ -18,7 +18,7 @@ func TestAPredecessorOfTheLastReleaseIsAwaitedOnlyIfItDidNotStop(t *testing.T) {
 		leaf := new(summary.Readings).Freeze(summary.Origin{ID: id, Name: "a", Epoch: h.epoch, Stopping: stopped})
 		last := settle.Row{Key: settle.OwnKey(id, 77, epochs, h.epoch), Weight: 1, Body: body.Counted(leaf, body.Place{Region: "r", Expected: 1}).Bytes()}
 		var err error
-		last.Body, err = body.Figures{Epochs: epochs}.Best([]settle.Row{last}, nil) // as its keeper gives it
+		last.Body, err = body.Figures{Epochs: epochs}.Best([]settle.Row{last}, nil) // as its replica gives it
 		testtool.Must(t, err)
 		h.ran, h.disk = h.epoch, new(disktest.Disk)
 		h.start(false)

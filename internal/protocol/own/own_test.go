@@ -26,11 +26,11 @@ var (
 	errFull = errors.New("no space left")
 )
 
-// host stands in for a node, its agent and its keepers.
+// host stands in for a node, its agent and its replicas.
 type host struct {
 	t    *testing.T
 	disk *disktest.Disk
-	// kept is what the keepers have. They hear nothing while cut is set.
+	// kept is what the replicas have. They hear nothing while cut is set.
 	kept     map[settle.Key]settle.Row
 	cut      bool
 	stopping bool
@@ -163,7 +163,7 @@ func (h *host) write(b *summary.Batch, f own.Feeder) wal.Ticket {
 
 func count(n uint64) *summary.Batch { return &summary.Batch{Counters: map[string]uint64{"n": n}} }
 
-// window adds up all that the keepers have.
+// window adds up all that the replicas have.
 func (h *host) window() *summary.Window {
 	var parts []*body.Body
 	for _, r := range h.kept {
@@ -221,7 +221,7 @@ func TestRandomFaultsLoseNoLoggedWriteAndDoubleNone(t *testing.T) {
 	for seed := range uint64(500) {
 		h, random := newHost(t), rand.New(rand.NewPCG(seed, 1))
 		var tickets []wal.Ticket
-		// A write is owed if its ticket promised that it outlasts the faults since, or if a keeper has had it.
+		// A write is owed if its ticket promised that it outlasts the faults since, or if a replica has had it.
 		mayBeLost := map[int]bool{}
 		since, unsynced, hasFailed := 0, 0, false
 		crash := func(powerCut bool) {
@@ -444,7 +444,7 @@ func TestAPositionThatTheDiskCouldNotKeepUpIsNotGiven(t *testing.T) {
 	h.disk.Fail(nil)
 	h.start(false)
 	if latest := h.book.Latest("f"); latest.Position != "" {
-		t.Errorf("the position is %q, though keepers have a later write", latest.Position)
+		t.Errorf("the position is %q, though replicas have a later write", latest.Position)
 	}
 }
 
@@ -477,16 +477,16 @@ func TestARestartOwesNothingForItsDowntime(t *testing.T) {
 	}
 }
 
-func TestMemosOutlastTheirEntriesAndACopysAreNeverCurrent(t *testing.T) {
+func TestBatchCheckpointsOutlastTheirEntriesAndACopysAreNeverCurrent(t *testing.T) {
 	h := newHost(t)
 	note := func(text string) {
-		h.page.Log(&own.Write{Memo: []byte(text), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
+		h.page.Log(&own.Write{BatchCheckpoint: []byte(text), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
 		h.log.Flush()
 	}
 	restart := func(isCopy bool, want string, wantCurrent int) {
 		t.Helper()
 		h.start(isCopy)
-		if all, current := h.book.Memos(); string(slices.Concat(all...)) != want || current != wantCurrent {
+		if all, current := h.book.BatchCheckpoints(); string(slices.Concat(all...)) != want || current != wantCurrent {
 			t.Errorf("got %q with %d current, want %q with %d", all, current, want, wantCurrent)
 		}
 	}
@@ -505,7 +505,7 @@ func TestMemosOutlastTheirEntriesAndACopysAreNeverCurrent(t *testing.T) {
 	restart(false, "", 0)
 }
 
-// check has the book ask its keepers, who fail with any error that is given.
+// check has the book ask its replicas, who fail with any error that is given.
 func (h *host) check(err error) {
 	h.book.WantCheck()
 	h.book.Check(func(_ settle.Query, done func([]settle.Row, error)) {
@@ -533,7 +533,7 @@ func TestOnAnEmptyDiskAWriteIsKnownOrElseDoubted(t *testing.T) {
 	h.expectSeen(3, false, true)
 }
 
-// It was told to begin again, by a process that reached no keeper. Its old numbers must not make its new writes pass for retries.
+// It was told to begin again, by a process that reached no replica. Its old numbers must not make its new writes pass for retries.
 func TestAFeedersLatestNumbersReplaceItsOlderOnes(t *testing.T) {
 	h := newHost(t)
 	for sequence := range uint64(5) {
@@ -551,11 +551,11 @@ func TestAFeedersLatestNumbersReplaceItsOlderOnes(t *testing.T) {
 	h.expectSeen(2, false, true)
 }
 
-func TestMemosAreBehindOnlyIfAnotherFolderHasLaterOnes(t *testing.T) {
+func TestBatchCheckpointsAreBehindOnlyIfAnotherFolderHasLaterOnes(t *testing.T) {
 	for _, elsewhere := range []bool{false, true} {
 		h := newHost(t)
 		note := func() {
-			h.page.Log(&own.Write{Memo: []byte("a"), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
+			h.page.Log(&own.Write{BatchCheckpoint: []byte("a"), Encoded: h.encoded(&summary.Batch{}, own.Feeder{}).Encoded})
 			h.settle()
 		}
 		note()
@@ -572,8 +572,8 @@ func TestMemosAreBehindOnlyIfAnotherFolderHasLaterOnes(t *testing.T) {
 		}
 		h.settle()
 		h.start(false)
-		if _, current := h.book.Memos(); (current == 0) != elsewhere {
-			t.Errorf("the next process has %d current memos, after another folder: %v", current, elsewhere)
+		if _, current := h.book.BatchCheckpoints(); (current == 0) != elsewhere {
+			t.Errorf("the next process has %d current batch checkpoints, after another folder: %v", current, elsewhere)
 		}
 	}
 }

@@ -73,9 +73,9 @@ func (p *Page) Log(w *Write) wal.Ticket {
 	p.book.markMove(w)
 	p.unawaited += w.amends()
 	var room [64]byte
-	p.append(w.head(room[:0], p.epoch, p.epoch, p.place), w.Encoded, p.book.noteMemo(w.Memo))
+	p.append(w.head(room[:0], p.epoch, p.epoch, p.place), w.Encoded, p.book.noteBatchCheckpoint(w.BatchCheckpoint))
 	p.book.take(w, p, p.epoch)
-	if len(p.book.memos.unsaved) > memoFileBytes {
+	if len(p.book.batchCheckpoints.unsaved) > batchCheckpointFileBytes {
 		p.book.saveIndexes()
 	}
 	return p.ticket
@@ -144,7 +144,7 @@ func (b *Book) LogLate(epoch int64, w *Write) wal.Ticket {
 		return wal.Needless
 	}
 	b.markMove(w)
-	p := b.logLate(epoch, slices.Concat(w.head(nil, epoch, b.open, body.Place{}), w.Encoded, b.noteMemo(w.Memo)))
+	p := b.logLate(epoch, slices.Concat(w.head(nil, epoch, b.open, body.Place{}), w.Encoded, b.noteBatchCheckpoint(w.BatchCheckpoint)))
 	b.take(w, p, epoch)
 	b.boundLate()
 	return p.ticket

@@ -43,7 +43,7 @@ func Open(cfg Config) (*Book, error) {
 	if slices.Contains(streams, wal.Stream{Name: feedersStream}) {
 		err = errors.Join(err, b.feeders.load(b.log, cfg))
 	}
-	err = errors.Join(err, b.memos.load(b.log, streams))
+	err = errors.Join(err, b.batchCheckpoints.load(b.log, streams))
 	b.recallTenure()
 	b.recallLife(cfg)
 	found := survivors{covered: map[string]uint64{}, logged: map[string]*loggedWrites{}}
@@ -73,11 +73,11 @@ func Open(cfg Config) (*Book, error) {
 	b.holdGapped()
 	isDamaged := err != nil || b.damaged != nil
 	b.feeders.lostWrites = b.feeders.lostWrites || isDamaged
-	b.memos.order(b.log, b.feeders.sound && !isDamaged)
+	b.batchCheckpoints.order(b.log, b.feeders.sound && !isDamaged)
 	b.feeders.machine = cfg.Machine
 	b.feeders.recovered(b.log, cfg.Name)
 	b.check.logEnd = max(b.check.logEnd, b.attendance.accounted.Last(), b.feeders.lastWrite())
-	b.check.wanted = b.feeders.hasPositions() || b.memos.recovered != nil || len(b.check.recovered.keys)+len(b.feeders.unchecked.guessed.keys) > 0
+	b.check.wanted = b.feeders.hasPositions() || b.batchCheckpoints.recovered != nil || len(b.check.recovered.keys)+len(b.feeders.unchecked.guessed.keys) > 0
 	b.check.inherited, b.check.movedIn = b.feeders.gap, b.feeders.move.markedIn
 	return b, err
 }
@@ -139,7 +139,7 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 	}
 	r := &rebuilding{replay: again, tenure: b.namesakes.own}
 	undecoded := r.begin(row, covered, cfg.Epochs)
-	// Without what came before them, the entries are likely to give way to a keeper's copy of the row.
+	// Without what came before them, the entries are likely to give way to a replica's copy of the row.
 	isRemnant := damage != nil && row.Weight == 0 || undecoded != nil
 	if !isRemnant {
 		found.add(row, covered)
@@ -152,7 +152,7 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 		if err != nil {
 			unreadable = fmt.Errorf("entry %d of %s %w: %w", number, stream, wal.ErrDamaged, err)
 		}
-		if err != nil || isRemnant && (e.Feeder.ID != "" || e.memo.data != nil) { // A retry of that will count.
+		if err != nil || isRemnant && (e.Feeder.ID != "" || e.batchCheckpoint.data != nil) { // A retry of that will count.
 			r.covered = max(r.covered, number)
 			return
 		}
@@ -163,12 +163,12 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 		if previous = number; number > noted {
 			b.feeders.note(e.Feeder, key, page, number)
 		}
-		if e.epoch+e.late >= recent && (e.Feeder.ID != "" || e.memo.data != nil) {
+		if e.epoch+e.late >= recent && (e.Feeder.ID != "" || e.batchCheckpoint.data != nil) {
 			b.check.recovered.add(&e.Write, e.epoch)
 		}
 		b.check.logEnd = max(b.check.logEnd, e.epoch+e.late)
-		if e.memo.data != nil {
-			b.memos.recovered = append(b.memos.recovered, memo{e.memo.number, slices.Clone(e.memo.data)})
+		if e.batchCheckpoint.data != nil {
+			b.batchCheckpoints.recovered = append(b.batchCheckpoints.recovered, batchCheckpoint{e.batchCheckpoint.number, slices.Clone(e.batchCheckpoint.data)})
 		}
 		r.take(number, e)
 	})

@@ -72,7 +72,7 @@ func (t *feeders) save(log *wal.Log) {
 	}
 	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(t.gap.append(b), t.node.Node), t.node.Region)
 	b, t.changed = binary.AppendVarint(binary.BigEndian.AppendUint32(b, t.seat), t.joinedIn), false
-	b = register{t.lostIn, t.retirees()}.append(wire.AppendBool(t.lastMemo.append(b), t.lostWrites))
+	b = register{t.lostIn, t.retirees()}.append(wire.AppendBool(t.lastBatchCheckpoint.append(b), t.lostWrites))
 	b = wire.AppendBool(t.move.from.Append(binary.BigEndian.AppendUint32(t.unsent.append(b), t.machine)), t.move.isHeir)
 	log.Snapshot(feedersStream, 0, t.unchecked.append(binary.AppendVarint(b, t.move.markedIn)))
 }
@@ -97,7 +97,7 @@ func (t *feeders) load(log *wal.Log, cfg Config) error {
 			f.entry = readEntryRef(r)
 		}
 		t.gap, t.node, t.seat = readGap(r), ident.ID{Node: r.Uint64(), Region: r.Uint32()}, r.Uint32()
-		t.joinedIn, t.lastMemo, t.lostWrites = r.Varint(), readEntryRef(r), r.Bool()
+		t.joinedIn, t.lastBatchCheckpoint, t.lostWrites = r.Varint(), readEntryRef(r), r.Bool()
 		t.adopt(readRegister(r))
 	}
 	if r.Len() > 0 {

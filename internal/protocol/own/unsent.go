@@ -13,7 +13,7 @@ import (
 )
 
 // A write's row may leave long after a later mark that lists its number, or never: a dated write has a row of its own, and after a cut the newest minute leaves first.
-// So a mark names the rows that no peer had taken, and a later process believes their numbers only once keepers show those rows.
+// So a mark names the rows that no peer had taken, and a later process believes their numbers only once replicas show those rows.
 // The list is logged with the table of feeders, since the process that recovers those rows makes marks of the same numbers.
 
 // maxUnsent is how many unsent runs a mark lists. One further run stands for all the others.
@@ -251,7 +251,7 @@ func (b *Book) hasArrived(u unsent) bool {
 	return u.namesRow() && b.check.arrived[arrival{boot: u.boot}] >= u.entry
 }
 
-// isHiddenInHour reports whether keepers have more of an undated run's hour than its minutes show, as when those have expired.
+// isHiddenInHour reports whether replicas have more of an undated run's hour than its minutes show, as when those have expired.
 func (b *Book) isHiddenInHour(u unsent) bool {
 	var minutes uint64
 	hour, step := u.hour(), settle.Minute.Seconds()
@@ -261,7 +261,7 @@ func (b *Book) isHiddenInHour(u unsent) bool {
 	return b.check.arrived[arrival{u.boot, hour.Start, settle.Hour.Seconds()}] > minutes
 }
 
-// lacking returns a mark's unsent numbers that neither the keepers nor the table have. Those that keepers may have name no row.
+// lacking returns a mark's unsent numbers that neither the replicas nor the table have. Those that replicas may have name no row.
 func (b *Book) lacking(m body.Mark) []unsent {
 	_, all, _ := readMark(m)
 	f := b.feeders.find(m.Feeder)

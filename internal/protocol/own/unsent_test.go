@@ -11,7 +11,7 @@ import (
 	"peerstat/internal/protocol/settle"
 )
 
-// backfill writes one number in each of some minutes, three days back. The keepers get the marks, and the rows of the numbers from some on.
+// backfill writes one number in each of some minutes, three days back. The replicas get the marks, and the rows of the numbers from some on.
 // A process then starts on an empty disk. The result is all the rows.
 func (h *host) backfill(minutes, arriveFrom uint64, stops bool) map[settle.Key]settle.Row {
 	first := h.epoch
@@ -33,8 +33,8 @@ func (h *host) backfill(minutes, arriveFrom uint64, stops bool) map[settle.Key]s
 	return all
 }
 
-// askKeepersFor is askFor with keepers that give only the rows of the time that is asked for.
-func (h *host) askKeepersFor(d time.Duration) {
+// askReplicasFor is askFor with replicas that give only the rows of the time that is asked for.
+func (h *host) askReplicasFor(d time.Duration) {
 	h.book.WantCheck()
 	for range d / time.Second {
 		h.book.Check(h.readKept)
@@ -46,7 +46,7 @@ func TestADatedWriteIsADuplicateOnlyIfItsRowHasLeft(t *testing.T) {
 	for _, stops := range []bool{false, true} {
 		h := newHost(t)
 		h.backfill(100, 41, stops)
-		if h.askKeepersFor(3 * time.Minute); h.book.Checking() || h.book.Latest("f").Position != "" {
+		if h.askReplicasFor(3 * time.Minute); h.book.Checking() || h.book.Latest("f").Position != "" {
 			t.Errorf("after a stop (%v) it still waits, or gives a position past lost writes", stops)
 		}
 		for i := range uint64(100) {
@@ -58,11 +58,11 @@ func TestADatedWriteIsADuplicateOnlyIfItsRowHasLeft(t *testing.T) {
 func TestDatedRowsThatArriveAfterAStopsLastMarksAreAwaited(t *testing.T) {
 	h := newHost(t)
 	all := h.backfill(100, 41, true)
-	if h.askKeepersFor(10 * time.Second); !h.book.Checking() {
+	if h.askReplicasFor(10 * time.Second); !h.book.Checking() {
 		t.Error("it does not wait")
 	}
 	h.kept = all
-	if h.askKeepersFor(2 * time.Second); h.book.Checking() || h.book.Latest("f").Position != "end" {
+	if h.askReplicasFor(2 * time.Second); h.book.Checking() || h.book.Latest("f").Position != "end" {
 		t.Errorf("it still waits, or the latest is %+v", h.book.Latest("f"))
 	}
 	h.expectFate("f", 1, "a duplicate")
@@ -71,7 +71,7 @@ func TestDatedRowsThatArriveAfterAStopsLastMarksAreAwaited(t *testing.T) {
 func TestRetriesAreRefusedBeyondTheRowsThatAMarkNames(t *testing.T) {
 	h := newHost(t)
 	h.backfill(2100, 2001, false)
-	h.askKeepersFor(3 * time.Minute)
+	h.askReplicasFor(3 * time.Minute)
 	for sequence, want := range map[uint64]string{1: "refused", 52: "refused", 53: "flagged", 2000: "flagged", 2001: "a duplicate"} {
 		h.expectFate("f", sequence, want)
 	}
@@ -89,7 +89,7 @@ func TestFeedersThatTakeTurnsInOneDatedMinuteAreRemembered(t *testing.T) {
 	h.settle()
 	h.disk, h.counted, h.now.Wall = new(disktest.Disk), h.epoch-1, epochs.Open(h.epoch+1)
 	h.start(false)
-	h.askKeepersFor(3 * time.Minute)
+	h.askReplicasFor(3 * time.Minute)
 	h.expectFate("0", 1, "a duplicate")
 }
 
@@ -125,7 +125,7 @@ func TestADatedWriteOfARecoveredLogIsADuplicateOnlyIfItsRowHasLeft(t *testing.T)
 				h.settle()
 				h.disk, h.stopping, h.counted, h.now.Wall = new(disktest.Disk), false, h.epoch-1, epochs.Open(h.epoch+1)
 				h.start(false)
-				h.askKeepersFor(3 * time.Minute)
+				h.askReplicasFor(3 * time.Minute)
 				h.expectFate("f", 1, map[bool]string{false: "flagged", true: "a duplicate"}[c.arrives])
 			})
 		}
@@ -145,9 +145,9 @@ func TestAnUndatedWriteIsADuplicateOnlyIfItsRowHasLeft(t *testing.T) {
 	}
 	h.disk, h.counted, h.now.Wall = new(disktest.Disk), h.epoch-1, epochs.Open(h.epoch+1)
 	h.start(false)
-	h.askKeepersFor(3 * time.Minute)
+	h.askReplicasFor(3 * time.Minute)
 	if first, last := fate(h.book, "f", 1), fate(h.book, "f", 3); h.total() != 0b101 || first != "a duplicate" || last != first {
-		t.Errorf("keepers have the writes %03b, and those that have left are %s and %s", h.total(), first, last)
+		t.Errorf("replicas have the writes %03b, and those that have left are %s and %s", h.total(), first, last)
 	}
 	h.expectFate("f", 2, "flagged")
 }
@@ -231,7 +231,7 @@ func TestAfterAVeryLongCutTheOldestLostNumbersAreRefused(t *testing.T) {
 	h.settle()
 	h.disk, h.counted, h.now.Wall = new(disktest.Disk), h.epoch-1, epochs.Open(h.epoch+1)
 	h.start(false)
-	h.askKeepersFor(3 * time.Minute)
+	h.askReplicasFor(3 * time.Minute)
 	for sequence, want := range map[uint64]string{1: "refused", writes - 400: "flagged", writes: "flagged", writes + 1: "a duplicate"} {
 		h.expectFate("f", sequence, want)
 	}

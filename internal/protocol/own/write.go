@@ -15,12 +15,12 @@ import (
 
 // Write is readings that are taken together or not at all. Its entry in the log is:
 //
-//	epoch | how much later the open one is | nodes expected in the fleet and the region, or zeros if the write only settles | feeder's id, and with one: sequence number, position | batches | any memo
+//	epoch | how much later the open one is | nodes expected in the fleet and the region, or zeros if the write only settles | feeder's id, and with one: sequence number, position | batches | any batch checkpoint
 type Write struct {
 	Batches []*summary.Batch
 	Feeder  Feeder
-	// Memo, if not nil, is given to the next process by Book.Memos.
-	Memo []byte
+	// BatchCheckpoint, if not nil, is given to the next process by Book.BatchCheckpoints.
+	BatchCheckpoint []byte
 	// Unawaited is set if windows may not wait for the node.
 	Unawaited bool
 	// Encoded is set by Encode. It must be if the Book has a disk, or if the write only settles.
@@ -29,7 +29,7 @@ type Write struct {
 
 // IsBlank reports whether the write has nothing to keep.
 func (w *Write) IsBlank() bool {
-	return w.Feeder.ID == "" && w.Memo == nil && !slices.ContainsFunc(w.Batches, func(b *summary.Batch) bool { return !b.IsBlank() })
+	return w.Feeder.ID == "" && w.BatchCheckpoint == nil && !slices.ContainsFunc(w.Batches, func(b *summary.Batch) bool { return !b.IsBlank() })
 }
 
 // amends returns 1 if a write that is not dated counts among a window's amendments.
@@ -65,9 +65,9 @@ func (w *Write) head(b []byte, epoch, open int64, at body.Place) []byte {
 
 type entry struct {
 	Write
-	memo        memo
-	epoch, late int64
-	place       body.Place
+	batchCheckpoint batchCheckpoint
+	epoch, late     int64
+	place           body.Place
 }
 
 func readEntry(b []byte) (entry, error) {
@@ -79,7 +79,7 @@ func readEntry(b []byte) (entry, error) {
 	}
 	e.Batches = summary.ReadBatches(r)
 	if r.Len() > 0 {
-		e.memo = readMemo(r)
+		e.batchCheckpoint = readBatchCheckpoint(r)
 	}
 	return e, r.Err()
 }

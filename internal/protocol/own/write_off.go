@@ -10,7 +10,7 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// A write-off is rows that cover a node's id in its place. They lie on that node's shelf, whose sum counts it as written off
+// A write-off is rows that cover a node's id in its place. They lie on that node's history shard, whose sum counts it as written off
 // in the epochs that its own rows do not cover. So any number of nodes may make one, and the node may still deliver.
 
 // recordFates puts the end of each wait for a neighbour into rows, once in each process.
@@ -94,7 +94,7 @@ func cleanEnd(rows []*body.Body, f roster.Fate) (end body.Tenure, ok bool) {
 // readRowsOf gives done a neighbour's last rows, unless this process has begun to stop by then. If the read fails, the next close records the fate again.
 func (b *Book) readRowsOf(f roster.Fate, done func([]*body.Body)) {
 	q := b.rowsSince(b.host.Epochs.Open(f.Counted) - lagsBy)
-	q.Shelf = settle.Source{ID: f.ID}.Shelf()
+	q.Shard = settle.Source{ID: f.ID}.Shard()
 	b.host.Read(q, func(rows []settle.Row, err error) {
 		if err != nil {
 			b.fates = slices.DeleteFunc(b.fates, func(o roster.Fate) bool { return isSameFate(o, f) })

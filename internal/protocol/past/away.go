@@ -102,7 +102,7 @@ func (p *Reader) readLapses(from, to int64, done func(*summary.Debts, error)) {
 		done(nil, nil)
 		return
 	}
-	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * from, To: 60 * to, Metrics: noMetric}, func(rows []settle.Row, err error) {
+	p.Settled(settle.Query{Shard: settle.TopShard(0), From: 60 * from, To: 60 * to, Metrics: noMetric}, func(rows []settle.Row, err error) {
 		if in := p.spanOf(from, to); err == nil && len(rows) > 0 {
 			var b *body.Body
 			if b, err = body.Read(rows[0], in.First, in.Last); err == nil {

@@ -109,9 +109,9 @@ func (l *windowLog) watch(machine int) {
 		n.Watch(now, nil, func(r node.Result) {
 			l.Lock()
 			defer l.Unlock()
-			for m, holder := range r.Figures.Metrics() {
-				if f := (figure{m.Name, r.Epoch}); m.Series != nil && r.Final && holder.Counted > l.finals[f].counted {
-					if l.finals[f] = (final{holder.Counted, m.Sum()}); !slices.Contains(l.names, m.Name) {
+			for m, replica := range r.Figures.Metrics() {
+				if f := (figure{m.Name, r.Epoch}); m.Series != nil && r.Final && replica.Counted > l.finals[f].counted {
+					if l.finals[f] = (final{replica.Counted, m.Sum()}); !slices.Contains(l.names, m.Name) {
 						l.names = append(l.names, m.Name)
 					}
 				}

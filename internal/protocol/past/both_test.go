@@ -23,7 +23,7 @@ func TestAMinuteWhoseAnswersCountMoreKeepsItsDatedWrites(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const dated = 7
-			f := newFleet(t, scenario.Options{Seed: 2, Nodes: 6, Sites: 3, Layout: scenario.Equal}, oneStripe)
+			f := newFleet(t, scenario.Options{Seed: 2, Nodes: 6, Sites: 3, Layout: scenario.Equal}, oneSeriesShard)
 			regionOf := func(machine int) string { return f.s.Regions[f.s.Nodes[machine].Region] }
 			first, writer := f.minuteFrom(4), slices.IndexFunc(f.all, func(m int) bool { return regionOf(m) != regionOf(0) })
 			opens := f.s.Calendar().Open(f.Base() + first)

@@ -10,10 +10,10 @@ import (
 )
 
 // BenchmarkBursts has nodes that hold nothing read windows of many records, each of which takes a request that link's
-// allowance must pay for. It checks every figure, and reports simulated seconds. Run it with -benchtime 1x.
+// datagram rate limit must allow. It checks every figure, and reports simulated seconds. Run it with -benchtime 1x.
 func BenchmarkBursts(b *testing.B) {
-	const stripeBytes, readers = 400, 5
-	f := newFleet(b, scenario.Options{Seed: 31, Nodes: 80, Day: scenario.Lossy}, stripeBytes)
+	const shardBytes, readers = 400, 5
+	f := newFleet(b, scenario.Options{Seed: 31, Nodes: 80, Day: scenario.Lossy}, shardBytes)
 	last := 131 - f.Base()%6 // a long window ends with a minute
 	f.after(last+2, 3*second)
 	reader := 0

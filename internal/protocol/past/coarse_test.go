@@ -14,7 +14,7 @@ func TestALargeWindowHoldsOnlyTheLabelsThatEachReaderAsksFor(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const many = 2000
-	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 1}, oneStripe)
+	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 1}, oneSeriesShard)
 	f.routesIn = func(int64) int { return many }
 	f.after(7, 3*second)
 	waits := 0
@@ -36,7 +36,7 @@ func TestALargeWindowHoldsOnlyTheLabelsThatEachReaderAsksFor(t *testing.T) {
 	}
 }
 
-func TestHoldersAddUpTheSeriesThatAReaderDoesNotTellApart(t *testing.T) {
+func TestReplicasAddUpTheSeriesThatAReaderDoesNotTellApart(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const many = 1500

@@ -13,7 +13,7 @@ import (
 
 // A window is final only if all of these hold:
 //
-//  1. The rows that were read for it have all that every node has to deliver, in each slice and region (sheet.isClosed).
+//  1. The rows that were read for it have all that every node has to deliver, in each metric shard and region (sheet.isClosed).
 //  2. Writes that no node owes, such as dated ones, have had the time to reach those rows (isRising).
 //  3. No node that has aged out may add to it (AllowForTheAway).
 //  4. The reader is with most of the fleet, and so were those who made the rows. Each side of a cut takes dated writes, so only one may call its figures final.
@@ -21,16 +21,16 @@ import (
 // Live answers stand in for rows that have not come, but prove nothing of them. They decide only for the ends of a window,
 // which never heal, and for the epochs of a release that made no rows.
 
-// On a calm day a minute's rows reach its keepers within settlesIn of its end. After a start or a stop, more may come until settleFor.
+// On a calm day a minute's rows reach its history replicas within settlesIn of its end. After a start or a stop, more may come until settleFor.
 // That is short of the promised two minutes by as much as a client's clock may be ahead of this node's.
 const settlesIn, settleFor = time.Minute, 2*time.Minute - 500*time.Millisecond
 
 // isClosed reports whether the rows of a settled part show that nothing more is due. A debt ends once it is too old to be paid.
-// But stand-ins for keepers that are out of reach lack rows in just the same way, so age says nothing of theirs.
+// But stand-ins for history replicas that are out of reach lack rows in just the same way, so age says nothing of theirs.
 // So many of its epochs are taken to lie before the fleet's first.
 func (s sheet) isClosed(known surroundings, unborn int) bool {
 	isPaid := s.proof.Lacks == 0 && s.fleet.Owed == 0 && s.fleet.Unheard == unborn
-	return s.proof.Matched && (isPaid && (known.isWithMost && !s.oneSided || known.old) || known.old && known.reachesKeepers)
+	return s.proof.Matched && (isPaid && (known.isWithMost && !s.oneSided || known.old) || known.old && known.reachesHistory)
 }
 
 // isRising reports whether rows that no node owes may still be on their way to one of a window's whole minutes.

@@ -24,7 +24,7 @@ const (
 // fleet is a simulated fleet that the test feeds. Each machine adds its amount to every series, and observes that too.
 type fleet struct {
 	*sim.World
-	// spoilt is an epoch whose stripes only their holders get to keep.
+	// spoilt is an epoch whose series shards only their replicas get to keep.
 	spoilt int64
 	// loses, if it is set, chooses further rows whose figures are lost.
 	loses func(settle.Key) bool
@@ -42,21 +42,21 @@ type fleet struct {
 
 func amount(machine int, epoch int64) uint64 { return uint64(machine+1)*1000 + uint64(epoch*epoch) }
 
-func newFleet(t testing.TB, o scenario.Options, stripeBytes int) *fleet {
+func newFleet(t testing.TB, o scenario.Options, shardBytes int) *fleet {
 	t.Helper()
 	o.Epochs = 1000
 	s, err := scenario.New(o)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return fleetOf(t, s, stripeBytes)
+	return fleetOf(t, s, shardBytes)
 }
 
-func fleetOf(t testing.TB, s *scenario.Scenario, stripeBytes int) *fleet {
+func fleetOf(t testing.TB, s *scenario.Scenario, shardBytes int) *fleet {
 	f := &fleet{t: t, s: s, wrote: map[int64][]int{}, routesIn: func(int64) int { return routes }}
 	f.World = sim.New(s, sim.Options{Engine: rollcall.New, Cores: 1, Unfed: true, NoContacts: true,
 		Configure: func(_ int, cfg *node.Config) {
-			cfg.StripeBytes, cfg.Rows = stripeBytes, spoilingStore{cmp.Or[settle.Store](cfg.Rows, new(settle.Memory)), f}
+			cfg.SeriesShardBytes, cfg.Rows = shardBytes, spoilingStore{cmp.Or[settle.Store](cfg.Rows, new(settle.Memory)), f}
 		}})
 	for m := range s.Nodes {
 		f.all = append(f.all, m)

@@ -24,7 +24,7 @@ func (p *Reader) allowForTheFounding(windows []Figures, done func()) {
 	}
 	_, from := p.wholeMinutes(windows[len(windows)-1].span())
 	to := p.Epochs.MinuteOf(p.Epochs.At(p.Now.Wall)) + 1
-	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * from, To: 60 * to, Metrics: noMetric}, func(rows []settle.Row, err error) {
+	p.Settled(settle.Query{Shard: settle.TopShard(0), From: 60 * from, To: 60 * to, Metrics: noMetric}, func(rows []settle.Row, err error) {
 		defer done()
 		if in := p.spanOf(from, to); err == nil && len(rows) > 0 {
 			if b, err := body.Read(rows[0], in.First, in.Last); err == nil {

@@ -6,15 +6,15 @@ import (
 	"peerstat/internal/protocol/series"
 )
 
-// Outlined takes a stripe's better total. Its holders fetch each layer at once, since the root that made it may fail.
+// Outlined takes a series shard's better total. Its replicas fetch each layer at once, since the root that made it may fail.
 func (p *Reader) Outlined(o engine.Outline) {
-	if e, _ := p.Recall.Best(o.Epoch); e.Total != nil && e.Version(o.Lane) != 0 && p.Recall.IsHolder(e.Total, o.Lane) {
+	if e, _ := p.Recall.Best(o.Epoch); e.Total != nil && e.Version(o.Lane) != 0 && p.Recall.IsReplica(e.Total, o.Lane) {
 		p.Series.Layers(o.Epoch, o.Lane, nil, series.Spare)
 	}
 }
 
-// AskHolders is series.Host's. They may have fetched the layers before the root failed.
-func (p *Reader) AskHolders(epoch int64, lane engine.Lane) {
+// AskReplicas is series.Host's. They may have fetched the layers before the root failed.
+func (p *Reader) AskReplicas(epoch int64, lane engine.Lane) {
 	e, known := p.Recall.Best(epoch)
 	if !known {
 		e, known = p.Recall.Archive.Get(epoch)
@@ -25,7 +25,7 @@ func (p *Reader) AskHolders(epoch int64, lane engine.Lane) {
 	p.FetchLayers(e, lane, func(layers [][]byte) { p.Series.Take(epoch, lane, layers) })
 }
 
-// FetchLayers gives done a stripe's total from its holders, or nil, in a later step.
+// FetchLayers gives done a series shard's total from its replicas, or nil, in a later step.
 func (p *Reader) FetchLayers(e recall.Entry, lane engine.Lane, done func([][]byte)) {
 	p.Recall.Fetch(layersOf(e, lane), func(layers [][]byte, _ error) { p.Recall.After(0, func() { done(layers) }) })
 }
@@ -33,7 +33,7 @@ func (p *Reader) FetchLayers(e recall.Entry, lane engine.Lane, done func([][]byt
 func lanesOf(e recall.Entry) []engine.Lane {
 	lanes := make([]engine.Lane, len(e.Covers))
 	for i := range lanes {
-		lanes[i] = engine.Stripe(i, len(lanes))
+		lanes[i] = engine.SeriesShard(i, len(lanes))
 	}
 	return lanes
 }
@@ -45,14 +45,14 @@ func (p *Reader) Final(epoch int64) {
 	}
 }
 
-// Keep holds those of an epoch's stripes that this node is drawn for, and passes on those that it made last.
+// Keep holds those of an epoch's series shards that this node is drawn for, and passes on those that it made last.
 // It is called at the deadline, or a stop before that.
 func (p *Reader) Keep(e recall.Entry) {
 	for _, lane := range lanesOf(e) {
 		layers := p.Series.Layers(e.Epoch, lane, nil, series.Peek)
 		switch q := layersOf(e, lane); {
 		case layers == nil:
-		case p.Recall.IsHolder(e.Total, lane):
+		case p.Recall.IsReplica(e.Total, lane):
 			p.Recall.Keep(q, layers)
 		case p.Series.Outline(e.Epoch, lane).Root == p.Recall.Self:
 			p.Recall.Entrust(q, layers)
@@ -60,7 +60,7 @@ func (p *Reader) Keep(e recall.Entry) {
 	}
 }
 
-// layersOf names the record that holds a stripe's figures in an epoch.
+// layersOf names the record that holds a series shard's figures in an epoch.
 func layersOf(e recall.Entry, lane engine.Lane) recall.Query {
 	return recall.Query{Total: e.Total, Lane: lane, Form: recall.Layers, Version: e.Version(lane)}
 }

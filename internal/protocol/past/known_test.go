@@ -9,11 +9,11 @@ import (
 )
 
 // Every node crashes, and is back at once with its disk.
-func TestAnEpochsBreakdownOutlivesItsHolders(t *testing.T) {
+func TestAnEpochsBreakdownOutlivesItsReplicas(t *testing.T) {
 	t.Parallel()
 	known.Bug(t, "An epoch's breakdown by region goes with its replicas", `the breakdown is lost`, func(t *testing.T) {
 		const epoch = 4
-		f := newFleet(t, scenario.Options{Seed: 4, Nodes: 12, Layout: scenario.World}, oneStripe)
+		f := newFleet(t, scenario.Options{Seed: 4, Nodes: 12, Layout: scenario.World}, oneSeriesShard)
 		f.after(epoch+3, 3*second)
 		if _, err := f.read(0, epoch, node.Ask{ByRegion: true}); err != nil {
 			known.Errorf(t, "before the crash: %v", err)

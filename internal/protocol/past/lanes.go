@@ -15,7 +15,7 @@ import (
 func countsOthers(e recall.Entry, lane engine.Lane) bool { return e.Version(lane) != e.Fingerprint }
 
 // sums returns a segment's figures in a lane, for the fleet and for each of some regions.
-// A window takes a metric from its stripe in all epochs if it must in any, so for a window the stripe is given the headline's figures.
+// A window takes a metric from its series shard in all epochs if it must in any, so for a window the shard is given the headline's figures.
 func (s *segment) sums(lane engine.Lane, regions map[ident.Prefix]bool, keep func(summary.Key) bool, window bool) ([]*summary.Summary, error) {
 	e := s.entry
 	sums, err := s.own(lane, within(e, lane, keep))
@@ -35,17 +35,17 @@ func (s *segment) sums(lane engine.Lane, regions map[ident.Prefix]bool, keep fun
 	return sums, err
 }
 
-// own returns what has been fetched of a lane. With viaStripes, the headline's shares are those of each stripe that counts the same nodes.
+// own returns what has been fetched of a lane. With viaSeriesShards, the headline's shares are those of each series shard that counts the same nodes.
 func (s *segment) own(lane engine.Lane, keep func(summary.Key) bool) ([]*summary.Summary, error) {
 	sums, err := recall.Sums(slices.Concat(s.figures[lane], s.regions[lane]), keep)
-	if err != nil || lane != engine.Headline || !s.viaStripes {
+	if err != nil || lane != engine.Headline || !s.viaSeriesShards {
 		return sums, err
 	}
-	for _, stripe := range lanesOf(s.entry) {
-		if countsOthers(s.entry, stripe) {
+	for _, shard := range lanesOf(s.entry) {
+		if countsOthers(s.entry, shard) {
 			continue
 		}
-		shares, err := recall.Sums(s.regions[stripe], keep)
+		shares, err := recall.Sums(s.regions[shard], keep)
 		if err != nil {
 			return nil, err
 		}
@@ -64,7 +64,7 @@ func withFrom(sum *summary.Summary, others []*summary.Summary) *summary.Summary 
 	return sum
 }
 
-// within narrows keep, for one epoch, to the metrics that its answer's own nodes may have reported. A stripe may count others too.
+// within narrows keep, for one epoch, to the metrics that its answer's own nodes may have reported. A series shard may count others too.
 // Of a headline's shares it keeps those that the fleet's holds, or adding up a region's pieces could push one of them out.
 func within(e recall.Entry, lane engine.Lane, keep func(summary.Key) bool) func(summary.Key) bool {
 	if lane != engine.Headline && !countsOthers(e, lane) {

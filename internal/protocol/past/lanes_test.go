@@ -12,11 +12,11 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// A node dies between an epoch's headline and its stripes. The metrics have labels in the other epochs, and none in that one.
+// A node dies between an epoch's headline and its series shards. The metrics have labels in the other epochs, and none in that one.
 func TestAWindowTakesFromEachHeadlineWhatThatHolds(t *testing.T) {
 	t.Parallel()
 	const plain, victim, reader = 9, 5, 0
-	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 12}, smallStripes)
+	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 12}, smallSeriesShards)
 	f.routesIn = func(epoch int64) int {
 		if epoch == plain {
 			return 0
@@ -25,7 +25,7 @@ func TestAWindowTakesFromEachHeadlineWhatThatHolds(t *testing.T) {
 	}
 	f.strain(victim, plain)
 	f.after(plain, -second)
-	for _, m := range f.all { // Another metric keeps the stripes in use.
+	for _, m := range f.all { // Another metric keeps the series shards in use.
 		f.With(m, func(n *node.Node, now clock.Time) {
 			for route := range 600 {
 				labels, _ := summary.NewLabels(map[string]string{"route": fmt.Sprint(route)})
@@ -43,7 +43,7 @@ func TestAWindowTakesFromEachHeadlineWhatThatHolds(t *testing.T) {
 		t.Fatal(err, one.Reason)
 	}
 	if one.Total.Counted < len(f.all) || !slices.ContainsFunc(one.Figures.Summaries, func(s *summary.Summary) bool { return s.Counted < len(f.all) }) {
-		t.Fatal("the crash did not fall between the headline and the stripes")
+		t.Fatal("the crash did not fall between the headline and the series shards")
 	}
 	f.want(reader, plain, node.Ask{}, f.everyone(plain, plain))
 	for _, ask := range []node.Ask{{}, {ByRegion: true}, {Metrics: []string{"hits2", "ms"}}} {
@@ -54,11 +54,11 @@ func TestAWindowTakesFromEachHeadlineWhatThatHolds(t *testing.T) {
 	f.want(reader+1, plain+9, node.Ask{Window: 160 * second}, f.everyone(plain-6, plain+9))
 }
 
-// The read begins when the headline counts everyone and no stripe has come, so the minute seems whole.
-func TestAMinuteOwesTheNodesThatItsStripesLack(t *testing.T) {
+// The read begins when the headline counts everyone and no series shard has come, so the minute seems whole.
+func TestAMinuteOwesTheNodesThatItsSeriesShardsLack(t *testing.T) {
 	t.Parallel()
 	const victim, reader = 5, 0
-	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 12}, smallStripes)
+	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 12}, smallSeriesShards)
 	last := f.minuteFrom(4) + 5
 	f.strain(victim, last)
 	f.after(last, 250*time.Millisecond)
@@ -67,13 +67,13 @@ func TestAMinuteOwesTheNodesThatItsStripesLack(t *testing.T) {
 		f.runTo(f.Now() + time.Millisecond)
 	}
 	ask := f.minutes(last-5, last, node.Ask{Metrics: []string{"hits2"}})
-	for _, when := range []string{"before the stripes have come", "at the deadline"} {
+	for _, when := range []string{"before the series shards have come", "at the deadline"} {
 		r, err := f.read(reader, 0, ask)
 		if err != nil || r.Window == nil {
 			t.Fatal(err, r.Reason)
 		}
 		if hits, _ := r.Figures.Metric(summary.Counter, "hits2"); f.Answer(reader, last).Total.Counted < len(f.all) || hits.Whole() == len(f.all) {
-			t.Fatal("the crash did not fall between the headline and the stripes")
+			t.Fatal("the crash did not fall between the headline and the series shards")
 		}
 		if r.Window.Owed != 1 || !r.Window.Open {
 			t.Errorf("%s the window is %+v", when, r.Window)
@@ -82,11 +82,11 @@ func TestAMinuteOwesTheNodesThatItsStripesLack(t *testing.T) {
 	}
 }
 
-// A node dies between an epoch's headline and its stripes, and the next epoch lacks it in both. So both have the same lowest count.
-func TestAWindowSaysThatAnEpochsStripesCountedOtherNodes(t *testing.T) {
+// A node dies between an epoch's headline and its series shards, and the next epoch lacks it in both. So both have the same lowest count.
+func TestAWindowSaysThatAnEpochsSeriesShardsCountedOtherNodes(t *testing.T) {
 	t.Parallel()
 	const victim, reader = 5, 0
-	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 12}, smallStripes)
+	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 12}, smallSeriesShards)
 	crash := f.minuteFrom(4) + 6
 	f.strain(victim, crash)
 	f.after(crash, 250*time.Millisecond)
@@ -101,13 +101,13 @@ func TestAWindowSaysThatAnEpochsStripesCountedOtherNodes(t *testing.T) {
 		if err != nil || r.Window == nil {
 			t.Fatal(err, r.Reason)
 		}
-		if _, stripe := r.Figures.Metric(summary.Counter, "hits2"); stripe.Counted != r.Window.Counted || r.Window.StripesDiffer != c.differ {
-			t.Errorf("%d epochs up to %d after the crash have a stripe of %d nodes, in %+v", c.epochs, c.last-crash, stripe.Counted, r.Window)
+		if _, shard := r.Figures.Metric(summary.Counter, "hits2"); shard.Counted != r.Window.Counted || r.Window.SeriesShardsDiffer != c.differ {
+			t.Errorf("%d epochs up to %d after the crash have a series shard of %d nodes, in %+v", c.epochs, c.last-crash, shard.Counted, r.Window)
 		}
 	}
 }
 
-// strain has a machine run late at the two closes before an epoch's. That epoch's stripes then close 0.3 s after its headline.
+// strain has a machine run late at the two closes before an epoch's. That epoch's series shards then close 0.3 s after its headline.
 func (f *fleet) strain(machine int, before int64) {
 	for epoch := before - 2; epoch < before; epoch++ {
 		f.after(epoch, -100*time.Millisecond)

@@ -35,7 +35,7 @@ func (p *Reader) readLive(window WindowAsk, in part, done func(Figures, error)) 
 		// A window may yet gain the epochs that are out of reach.
 		f.lostEpochs = len(had) < len(answers)
 		if f.Owed = in.owed; !window.Live {
-			f.Owed += stripesLack(had, p.spanOf(p.wholeMinutes(in.Span)))
+			f.Owed += seriesShardsLack(had, p.spanOf(p.wholeMinutes(in.Span)))
 		}
 		f.Open = window.rising || in.open || lacks || f.lostEpochs || found.substituted || f.Owed > 0
 		if window.ByRegion {
@@ -50,8 +50,8 @@ func (p *Reader) readLive(window WindowAsk, in part, done func(Figures, error)) 
 	})
 }
 
-// stripesLack returns the node-epochs of a span that some answers count, and their shortest stripes do not.
-func stripesLack(answers []Answer, in recall.Span) (lack int64) {
+// seriesShardsLack returns the node-epochs of a span that some answers count, and their shortest series shards do not.
+func seriesShardsLack(answers []Answer, in recall.Span) (lack int64) {
 	for _, a := range answers {
 		fewest := a.Counted
 		for _, c := range a.Covers {
@@ -74,7 +74,7 @@ func windowOf(in recall.Span, answers []Answer) Window {
 		short := func(c recall.Cover) bool { return c.Counted > 0 && !total.NearlyAll(c.Counted, a.Expects) }
 		w.Partial = w.Partial || a.Partial || slices.ContainsFunc(a.Covers, short)
 		differs := func(c recall.Cover) bool { return c.Counted > 0 && c.Fingerprint != a.Fingerprint }
-		w.StripesDiffer = w.StripesDiffer || slices.ContainsFunc(a.Covers, differs)
+		w.SeriesShardsDiffer = w.SeriesShardsDiffer || slices.ContainsFunc(a.Covers, differs)
 		if i == 0 || a.Counted < w.Counted {
 			w.Counted, w.Expected = a.Counted, a.Expects
 		}

@@ -31,7 +31,7 @@ var memoryFor = flag.Duration("memory-for", 62*time.Minute, "how long BenchmarkA
 
 // BenchmarkAnHourOfHistory runs 40 shipped agents in 40 regions, with 10 s epochs and 10% loss, and reports their resident memory.
 // With labels each writes for 25 nodes of the labelled day, so totals and regions have their full size, and each agent is a root
-// and a holder 25 times as often as among 1,000. One is watched and one scraped, for every series. Run it with -benchtime 1x.
+// and a replica 25 times as often as among 1,000. One is watched and one scraped, for every series. Run it with -benchtime 1x.
 func BenchmarkAnHourOfHistory(b *testing.B) {
 	program := filepath.Join(b.TempDir(), "peerstat")
 	build := exec.CommandContext(b.Context(), "go", "build", "-o", program, "peerstat/cmd/peerstat")

@@ -1,11 +1,11 @@
-// Package past answers for what a node's latest totals do not hold: windows, a stripe's
+// Package past answers for what a node's latest totals do not hold: windows, a series shard's
 // past epochs, and the regions' shares of either.
 //
 // A window takes its whole minutes from the settled view (settled.go), and its ends from live answers (live.go).
 // Each epoch comes from one of the two only (window.go).
 //
-// Of the live answers, every node archives the headlines, and whom each stripe counted. A stripe's figures stay
-// with three holders, drawn by lot, who read it like any other node (hold.go), and in its live rows (rows.go). A read fetches its epochs' records
+// Of the live answers, every node archives the headlines, and whom each shard counted. A shard's figures stay
+// with three replicas, drawn by lot, who read it like any other node (hold.go), and in its live rows (rows.go). A read fetches its epochs' records
 // all at once (read.go), and adds them up (add.go, lanes.go, regions.go). An epoch of which
 // anything asked for cannot be had is left out whole, so every figure is over the same epochs.
 //
@@ -56,8 +56,8 @@ type Host struct {
 	Answer func(epoch int64) (Answer, bool)
 	// Settled reads the settled view.
 	Settled func(settle.Query, func([]settle.Row, error))
-	// ReachesKeepers reports whether some of the history's own keepers are within reach, and not only stand-ins for them.
-	ReachesKeepers func() bool
+	// ReachesHistory reports whether some of the history's own replicas are within reach, and not only stand-ins for them.
+	ReachesHistory func() bool
 	// IsWithMost reports whether the node hears most of the fleet, and is heard by it. Only one side of a cut can.
 	IsWithMost func() bool
 	// RegionNames returns the names that the node knows, by their regions' ids.
@@ -85,7 +85,7 @@ type Reader struct {
 	reads   []*read
 	windows map[uint64]*sharedWindow
 	adding  recall.Queue
-	// unheld is the newest epoch whose stripes the holders have been found to lack, and until when that is believed.
+	// unheld is the newest epoch whose series shards the replicas have been found to lack, and until when that is believed.
 	unheld struct {
 		epoch int64
 		until time.Duration
@@ -109,24 +109,24 @@ type Ask struct {
 	Labels []string
 	// Window is unset if there is one entry, and its own summaries are wanted.
 	Window, ByRegion bool
-	// viaStripes takes the regions' shares from the stripes, also of the metrics that the headlines hold.
-	viaStripes bool
-	// apart shares the read only with asks that have the same labels. Holders may then leave out the others.
+	// viaSeriesShards takes the regions' shares from the series shards, also of the metrics that the headlines hold.
+	viaSeriesShards bool
+	// apart shares the read only with asks that have the same labels. Replicas may then leave out the others.
 	apart bool
 }
 
 // Result is the figures of some epochs. It is immutable.
 type Result struct {
-	// Entries are those that the figures are over. Their Covers are zero for the stripes that were not needed.
+	// Entries are those that the figures are over. Their Covers are zero for the series shards that were not needed.
 	// By region, their totals have all rows.
 	Entries []recall.Entry
-	// Summaries are the headline's and then those of the stripes needed, as in series.Figures.
+	// Summaries are the headline's and then those of the series shards needed, as in series.Figures.
 	Summaries []*summary.Summary
 	// Regions are the same for each region, by its id.
 	Regions map[uint32][]*summary.Summary
 	// only is the ask's labels, if the series were so many that the others have been left out.
 	only []string
-	// substituted is set if some stripe is not the total that the node ended on. A later read may find that one.
+	// substituted is set if some series shard is not the total that the node ended on. A later read may find that one.
 	substituted bool
 }
 
@@ -140,7 +140,7 @@ func (r Result) size() (bytes int) {
 
 // hash is equal for asks that share a read.
 func (a Ask) hash() uint64 {
-	b := wire.AppendInt(wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, a.Window), a.ByRegion), a.viaStripes), len(a.Metrics))
+	b := wire.AppendInt(wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, a.Window), a.ByRegion), a.viaSeriesShards), len(a.Metrics))
 	for _, name := range a.Metrics {
 		b = wire.AppendBytes(b, name)
 	}
@@ -159,13 +159,13 @@ func (a Ask) hash() uint64 {
 // Read calls done once. Its error is that of the last epoch to be left out, if none is left.
 func (p *Reader) Read(ask Ask, done func(Result, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
-	// Series that fill several stripes cost more to send and decode than to have added up where they are.
+	// Series that fill several series shards cost more to send and decode than to have added up where they are.
 	ask.apart = ask.apart || ask.Labels != nil && slices.ContainsFunc(ask.Entries, func(e recall.Entry) bool { return len(e.Covers) > 1 })
 	p.read(ask, func(result Result, err error) {
 		switch {
-		case errors.Is(err, errRegionsDiffer) && !ask.viaStripes:
-			// Two sums of the same nodes may leave different metrics to the stripes, and the shares may be those of the other.
-			ask.viaStripes = true
+		case errors.Is(err, errRegionsDiffer) && !ask.viaSeriesShards:
+			// Two sums of the same nodes may leave different metrics to the series shards, and the shares may be those of the other.
+			ask.viaSeriesShards = true
 		case result.only != nil && !slices.Equal(result.only, ask.Labels):
 			ask.apart = true
 		default:

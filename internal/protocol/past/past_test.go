@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// smallStripes splits the test's metrics into several stripes, and oneStripe keeps them together.
-	smallStripes, oneStripe = 1024, 1 << 20
-	second                  = time.Second
+	// smallSeriesShards splits the test's metrics into several series shards, and oneSeriesShard keeps them together.
+	smallSeriesShards, oneSeriesShard = 1024, 1 << 20
+	second                            = time.Second
 )
 
 func TestWindowsAndPastEpochsFromAnyNode(t *testing.T) {
@@ -30,7 +30,7 @@ func TestWindowsAndPastEpochsFromAnyNode(t *testing.T) {
 		t.Run(fmt.Sprint(o.Nodes, o.Layout), func(t *testing.T) {
 			t.Parallel()
 			o.Seed, o.Day = 1, scenario.Lossy
-			f := newFleet(t, o, smallStripes)
+			f := newFleet(t, o, smallSeriesShards)
 			f.after(22, 3*second)
 			for i, metrics := range [][]string{{"requests"}, {"hits3"}, {"ms", "hits0", "requests"}, nil} {
 				machine, start := i*7%o.Nodes, f.Now()
@@ -51,18 +51,18 @@ func TestWindowsAndPastEpochsFromAnyNode(t *testing.T) {
 	}
 }
 
-// The metrics begin in the headline, gain labels, spread over ever more stripes, and return.
-func TestAWindowOverChangingStripes(t *testing.T) {
+// The metrics begin in the headline, gain labels, spread over ever more series shards, and return.
+func TestAWindowOverChangingSeriesShards(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 2, Nodes: 20}, smallStripes)
+	f := newFleet(t, scenario.Options{Seed: 2, Nodes: 20}, smallSeriesShards)
 	f.routesIn = func(epoch int64) int { return []int{0, 1, 40, 3, 0, 0}[min(epoch/5, 5)] }
 	f.after(24, 3*second)
-	var stripes []int
+	var shards []int
 	for epoch := int64(1); epoch <= 24; epoch++ {
-		stripes = append(stripes, f.Answer(0, epoch).Total.Stripes)
+		shards = append(shards, f.Answer(0, epoch).Total.SeriesShards)
 	}
-	if len(slices.Compact(slices.Clone(stripes))) < 5 {
-		t.Fatalf("the epochs have %v stripes", stripes)
+	if len(slices.Compact(slices.Clone(shards))) < 5 {
+		t.Fatalf("the epochs have %v series shards", shards)
 	}
 	for machine, metrics := range [][]string{nil, {"ms"}, {"hits1", "hits2", "requests"}} {
 		f.want(machine, 24, node.Ask{Metrics: metrics, Window: 230 * second}, f.everyone(2, 24))
@@ -73,7 +73,7 @@ func TestAWindowOverChangingStripes(t *testing.T) {
 func TestEachSideOfAPartitionHasItsOwnPast(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 3, Nodes: 45}, smallStripes)
+	f := newFleet(t, scenario.Options{Seed: 3, Nodes: 45}, smallSeriesShards)
 	few := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return m%3 != 0 })
 	most := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return m%3 == 0 })
 	f.after(5, 5500*time.Millisecond)
@@ -104,17 +104,17 @@ func TestEachSideOfAPartitionHasItsOwnPast(t *testing.T) {
 	f.want(few[2], 19, node.Ask{Window: 130 * second, Live: true}, of(most, 7, 19))
 }
 
-// holders returns the nodes that are drawn for the only stripe of an epoch, in a fleet of one region.
-func (f *fleet) holders(epoch int64) []int {
-	point := lot.Draw{Epoch: f.Base() + epoch, Lane: uint8(engine.Stripe(0, 1))}.Point(ident.RegionOf(f.s.Regions[0]))
+// replicas returns the nodes that are drawn for the only series shard of an epoch, in a fleet of one region.
+func (f *fleet) replicas(epoch int64) []int {
+	point := lot.Draw{Epoch: f.Base() + epoch, Lane: uint8(engine.SeriesShard(0, 1))}.Point(ident.RegionOf(f.s.Regions[0]))
 	distance := func(m int) uint64 { return ident.Of(f.s.Regions[0], f.s.Nodes[m].Name).Node ^ point }
 	return slices.SortedFunc(slices.Values(f.all), func(a, b int) int { return cmp.Compare(distance(a), distance(b)) })[:3]
 }
 
-// apart returns an epoch that is third in its minute, and whose holders are not all those of the epochs at some offsets.
+// apart returns an epoch that is third in its minute, and whose replicas are not all those of the epochs at some offsets.
 func (f *fleet) apart(offsets ...int64) int64 {
 	epoch := 8 + (6-f.Base()%6)%6
-	for slices.ContainsFunc(offsets, func(d int64) bool { return slices.Contains(f.holders(epoch), f.holders(epoch + d)[0]) }) {
+	for slices.ContainsFunc(offsets, func(d int64) bool { return slices.Contains(f.replicas(epoch), f.replicas(epoch + d)[0]) }) {
 		epoch += 6
 	}
 	return epoch
@@ -122,11 +122,11 @@ func (f *fleet) apart(offsets ...int64) int64 {
 
 func TestALostEpochIsMissingFromEveryFigure(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 4, Nodes: 40, Layout: scenario.World}, oneStripe)
+	f := newFleet(t, scenario.Options{Seed: 4, Nodes: 40, Layout: scenario.World}, oneSeriesShard)
 	lost := f.apart(-3, -2, -1, 1)
 	f.spoilt = lost
 	f.after(lost+1, 9*second)
-	dead := f.holders(lost)
+	dead := f.replicas(lost)
 	f.restart(dead...)
 	f.after(lost+10, 3*second)
 	reader := slices.IndexFunc(f.all, func(m int) bool { return !slices.Contains(dead, m) })
@@ -141,7 +141,7 @@ func TestALostEpochIsMissingFromEveryFigure(t *testing.T) {
 	}
 }
 
-func TestHoldersThatFailInTurnLoseNothing(t *testing.T) {
+func TestReplicasThatFailInTurnLoseNothing(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	for name, fail := range map[string]func(f *fleet, machine int){
@@ -150,14 +150,14 @@ func TestHoldersThatFailInTurnLoseNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFleet(t, scenario.Options{Seed: 6, Nodes: 70, Layout: scenario.World, Day: scenario.Lossy}, oneStripe)
-			holders := f.holders(3)
-			for i, machine := range holders {
+			f := newFleet(t, scenario.Options{Seed: 6, Nodes: 70, Layout: scenario.World, Day: scenario.Lossy}, oneSeriesShard)
+			replicas := f.replicas(3)
+			for i, machine := range replicas {
 				f.after(5+6*int64(i), 3*second)
 				fail(f, machine)
 			}
 			f.after(19, 3*second)
-			f.want(slices.IndexFunc(f.all, func(m int) bool { return !slices.Contains(holders, m) }), 3, node.Ask{}, f.everyone(3, 3))
+			f.want(slices.IndexFunc(f.all, func(m int) bool { return !slices.Contains(replicas, m) }), 3, node.Ask{}, f.everyone(3, 3))
 		})
 	}
 }
@@ -178,7 +178,7 @@ func (f *fleet) restartInBatches(size int, wait time.Duration) {
 
 func TestARollingRestartKeepsThePast(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 7, Nodes: 12, Day: scenario.Lossy}, smallStripes)
+	f := newFleet(t, scenario.Options{Seed: 7, Nodes: 12, Day: scenario.Lossy}, smallSeriesShards)
 	f.after(14, 3*second)
 	f.restartInBatches(4, 16*second)
 	f.after(23, 3*second)
@@ -188,7 +188,7 @@ func TestARollingRestartKeepsThePast(t *testing.T) {
 
 func TestALargeFleetKeepsThePastThroughADeployAndAScaleIn(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 11, Nodes: 72, Layout: scenario.World}, oneStripe)
+	f := newFleet(t, scenario.Options{Seed: 11, Nodes: 72, Layout: scenario.World}, oneSeriesShard)
 	f.after(8, 3*second)
 	f.restartInBatches(24, 6*second)
 	f.after(12, 3*second)
@@ -203,7 +203,7 @@ func TestALargeFleetKeepsThePastThroughADeployAndAScaleIn(t *testing.T) {
 func TestRegionsAddUpAfterRevisionsAndAFailover(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		f := newFleet(t, scenario.Options{Seed: seed, Nodes: 60, Layout: scenario.World}, oneStripe)
+		f := newFleet(t, scenario.Options{Seed: seed, Nodes: 60, Layout: scenario.World}, oneSeriesShard)
 		byLot := aim.CastOf(f.s, 4).Region(0)
 		early, late, reader := byLot[30], byLot[40], byLot[50]
 		f.after(4, -100*time.Millisecond)
@@ -230,7 +230,7 @@ func TestRegionsAddUpAfterRevisionsAndAFailover(t *testing.T) {
 
 func TestAFinalEpochIsReadAtTheEndOfAChain(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 9, Nodes: 12, Layout: scenario.World}, smallStripes)
+	f := newFleet(t, scenario.Options{Seed: 9, Nodes: 12, Layout: scenario.World}, smallSeriesShards)
 	f.after(2, 3*second)
 	for _, fault := range scenario.Tail(scenario.Span{}, 0, 11, 10, 9, 8, 7) {
 		f.Impair(fault)
@@ -243,8 +243,8 @@ func TestAFinalEpochIsReadAtTheEndOfAChain(t *testing.T) {
 
 func TestANodeThatMissedARevisionKeepsItsOwnVersion(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 10, Nodes: 40, Layout: scenario.World}, oneStripe)
-	others := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return slices.Contains(f.holders(4), m) })
+	f := newFleet(t, scenario.Options{Seed: 10, Nodes: 40, Layout: scenario.World}, oneSeriesShard)
+	others := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return slices.Contains(f.replicas(4), m) })
 	late, reader := others[0], others[1]
 	f.after(4, -100*time.Millisecond)
 	f.Pause(late)
@@ -260,7 +260,7 @@ func TestANodeThatMissedARevisionKeepsItsOwnVersion(t *testing.T) {
 
 func TestAnHourLongWindow(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 8, Nodes: 5}, oneStripe)
+	f := newFleet(t, scenario.Options{Seed: 8, Nodes: 5}, oneSeriesShard)
 	f.after(370, 3*second)
 	f.restart(4)
 	f.after(371, 3*second)

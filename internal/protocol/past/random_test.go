@@ -25,7 +25,7 @@ func TestWindowsAmidRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := scenario.Random(seed)
-			f := fleetOf(t, s, smallStripes)
+			f := fleetOf(t, s, smallSeriesShards)
 			windows, compared := map[*node.Node][]node.Result{}, 0
 			for turn := 0; f.Now() < s.Calendar().Deadline(s.Last()+2); turn++ {
 				f.runTo(f.Now() + s.Epoch/3)

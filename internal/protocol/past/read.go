@@ -22,7 +22,7 @@ const (
 	awaitFor = 8 * time.Second
 	// maxBytes bounds what one read holds encoded.
 	maxBytes = 40 << 20
-	// A read has fetches of up to atOnce weight under way. A whole stripe weighs wholeWeight, and anything else one.
+	// A read has fetches of up to atOnce weight under way. A whole series shard weighs wholeWeight, and anything else one.
 	atOnce, wholeWeight = 48, 4
 )
 
@@ -41,8 +41,8 @@ type read struct {
 	result  Result
 	until   time.Duration
 
-	// striped are the selected names that some epoch's headline leaves to a stripe.
-	striped  []string
+	// sharded are the selected names that some epoch's headline leaves to a series shard.
+	sharded  []string
 	segments []*segment
 	queue    []want
 	outage   outage
@@ -56,8 +56,8 @@ type segment struct {
 	entry recall.Entry
 	// figures and regions are the pieces of its records, by lane.
 	figures, regions map[engine.Lane][][]byte
-	viaStripes       bool
-	// substituted is set if a stripe is not the total that the node ended on.
+	viaSeriesShards  bool
+	// substituted is set if a series shard is not the total that the node ended on.
 	substituted bool
 	// wants counts what has not come yet. After an error nothing of the segment is used.
 	wants int
@@ -72,7 +72,7 @@ type want struct {
 	recall.Query
 }
 
-// setCover has the want, and its segment, name another total of its stripe.
+// setCover has the want, and its segment, name another total of its series shard.
 func (w *want) setCover(c recall.Cover) {
 	w.Version, w.entry.Covers[int(w.Lane)-len(w.entry.Covers)] = c.Fingerprint, c
 }
@@ -84,7 +84,7 @@ func (w *want) weight() int {
 	return 1
 }
 
-// start finds out which names are in stripes, and then fetches.
+// start finds out which names are in series shards, and then fetches.
 func (r *read) start() {
 	if !slices.ContainsFunc(r.Entries, func(e recall.Entry) bool { return len(e.Covers) > 0 }) || len(r.Metrics) == 0 {
 		r.plan()
@@ -95,7 +95,7 @@ func (r *read) start() {
 	r.reader.Recall.Offload(func() {
 		var headline *summary.Summary
 		if headline, err = headlineOf(r.Entries, r.Window, summary.Named(r.Metrics)); err == nil {
-			r.striped = slices.DeleteFunc(slices.Clone(r.Metrics), func(name string) bool { return !series.Striped(headline, name) })
+			r.sharded = slices.DeleteFunc(slices.Clone(r.Metrics), func(name string) bool { return !series.Sharded(headline, name) })
 		}
 	}, func() {
 		r.adding = false
@@ -107,21 +107,21 @@ func (r *read) start() {
 	})
 }
 
-func (r *read) needs(stripes int) map[int][]string {
-	return needs(r.striped, len(r.Metrics) == 0, stripes)
+func (r *read) needs(shards int) map[int][]string {
+	return needs(r.sharded, len(r.Metrics) == 0, shards)
 }
 
-// needs returns the names, by stripe, that are needed of a split into n. A stripe with no names is needed whole.
-func needs(striped []string, all bool, n int) map[int][]string {
+// needs returns the names, by series shard, that are needed of a split into n. A shard with no names is needed whole.
+func needs(sharded []string, all bool, n int) map[int][]string {
 	needed := map[int][]string{}
 	for i := range n {
 		if all {
 			needed[i] = nil
 		}
 	}
-	for _, name := range striped {
+	for _, name := range sharded {
 		if n > 0 {
-			i := summary.StripeOf(name, n)
+			i := summary.ShardOf(name, n)
 			needed[i] = append(needed[i], name)
 		}
 	}
@@ -140,15 +140,15 @@ func (r *read) plan() {
 func (r *read) fetching() bool { return !r.adding && r.waiters != nil }
 
 func (r *read) newSegment(e recall.Entry) *segment {
-	s := &segment{entry: e, viaStripes: r.viaStripes, figures: map[engine.Lane][][]byte{}, regions: map[engine.Lane][][]byte{}}
+	s := &segment{entry: e, viaSeriesShards: r.viaSeriesShards, figures: map[engine.Lane][][]byte{}, regions: map[engine.Lane][][]byte{}}
 	n := len(e.Covers)
 	needed := r.needs(n)
-	if r.viaStripes {
+	if r.viaSeriesShards {
 		needed = needs(r.Metrics, len(r.Metrics) == 0, n)
 	}
 	s.entry.Covers = make([]recall.Cover, n)
 	for _, i := range slices.Sorted(maps.Keys(needed)) {
-		q := layersOf(e, engine.Stripe(i, n))
+		q := layersOf(e, engine.SeriesShard(i, n))
 		if q.Names, s.entry.Covers[i] = needed[i], e.Covers[i]; r.apart {
 			q.Labels = r.Labels
 		}
@@ -231,7 +231,7 @@ func (r *read) fetch(w want) {
 	}
 }
 
-// await fetches a stripe's layers as the readers of its epoch do, in whatever version the node has when they are here.
+// await fetches a series shard's layers as the readers of its epoch do, in whatever version the node has when they are here.
 func (p *Reader) await(q recall.Query, done func(recall.Cover, [][]byte, error)) {
 	p.Series.Await(q.Total.Epoch, q.Lane, q.Names, p.Now.Mono+awaitFor, func(o engine.Outline, layers [][]byte) {
 		switch {
@@ -245,7 +245,7 @@ func (p *Reader) await(q recall.Query, done func(recall.Cover, [][]byte, error))
 	})
 }
 
-// fetchRecent also tries the links over which the epoch's total came, if no holder is within easy reach.
+// fetchRecent also tries the links over which the epoch's total came, if no replica is within easy reach.
 func (p *Reader) fetchRecent(q recall.Query, done func([][]byte, error)) {
 	ways, ended := 1, false
 	end := func(layers [][]byte, err error) {

@@ -41,18 +41,18 @@ func withAbsent(sums []*summary.Summary, epoch int64, regions map[ident.Prefix]b
 // settleRegions leaves each region its share of the fleet's figures and nothing else, or says that they do not add up.
 func (r Result) settleRegions(listed map[ident.Prefix]bool) error {
 	inHeadline := func(k summary.Key) bool { return r.Summaries[0].Metric(k.Kind, k.Name) != nil }
-	inStripe := func(k summary.Key) bool { return !inHeadline(k) }
+	inShard := func(k summary.Key) bool { return !inHeadline(k) }
 	for region, shares := range r.Regions {
 		switch {
 		case !listed[ident.ID{Region: region}.Prefix(ident.RegionDepth)]:
-			delete(r.Regions, region) // only a stripe counts it, so its name is not known
+			delete(r.Regions, region) // only a series shard counts it, so its name is not known
 		case !slices.ContainsFunc(shares, isHeard):
 			delete(r.Regions, region)
 		case len(shares) > 1:
 			// Lanes may count different nodes, so a region's share of a metric comes from the same lane as the fleet's figure.
 			shares[0] = shares[0].Select(inHeadline)
 			for i := 1; i < len(shares); i++ {
-				shares[i] = shares[i].Select(inStripe)
+				shares[i] = shares[i].Select(inShard)
 			}
 		}
 	}

@@ -12,7 +12,7 @@ import (
 func TestARegionsMetricsInAWindowAreOfItsLowestEpoch(t *testing.T) {
 	t.Parallel()
 	const reader = 0
-	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 40}, oneStripe)
+	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 40}, oneSeriesShard)
 	away := f.s.Nodes[len(f.all)-1].Region
 	f.after(4, 8*time.Second)
 	heal := f.Cut(scenario.Regions(away))

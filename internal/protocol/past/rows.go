@@ -14,7 +14,7 @@ import (
 // Live rows are read rowsPage epochs at a time, so that neighbouring epochs share a read.
 const rowsPage = 8
 
-// fetchFinal fetches a stripe's total from its holders, who are quick to find and spread over the fleet, or else from its live rows,
+// fetchFinal fetches a series shard's total from its replicas, who are quick to find and spread over the fleet, or else from its live rows,
 // which are on disk. To search in vain takes seconds, so epochs as old as one that only the rows had are read from those first.
 func (p *Reader) fetchFinal(q recall.Query, done func([][]byte, error)) {
 	epoch := q.Total.Epoch
@@ -32,7 +32,7 @@ func (p *Reader) fetchFinal(q recall.Query, done func([][]byte, error)) {
 		return
 	}
 	p.Recall.Fetch(q, func(layers [][]byte, unheld error) {
-		// In an overload holders only seem silent. Strain is no test of that, since it outlasts a few late timers by two epochs.
+		// In an overload replicas only seem silent. Strain is no test of that, since it outlasts a few late timers by two epochs.
 		if l := p.Recall.Link; !errors.Is(unheld, recall.ErrNotHeld) || l.Congested() || l.KeepsPausing() {
 			done(layers, unheld)
 			return
@@ -48,9 +48,9 @@ func (p *Reader) fetchFinal(q recall.Query, done func([][]byte, error)) {
 	})
 }
 
-// fetchRows reads a stripe's total from its live rows, as one layer. Slice 0 says which other slices there are.
+// fetchRows reads a series shard's total from its live rows, as one layer. Metric shard 0 says which other metric shards there are.
 func (p *Reader) fetchRows(q recall.Query, done func([][]byte, error)) {
-	p.fetchSlice(q, 0, func(first *summary.Summary, counts *body.Body, failure error) {
+	p.fetchMetricShard(q, 0, func(first *summary.Summary, counts *body.Body, failure error) {
 		parts, left := []*summary.Summary{first}, 1
 		end := func() {
 			var layer []byte
@@ -62,10 +62,10 @@ func (p *Reader) fetchRows(q recall.Query, done func([][]byte, error)) {
 				p.Recall.Offload(func() { layer = summary.Rejoin(parts).Append(nil) }, func() { done([][]byte{layer}, nil) })
 			}
 		}
-		for _, slice := range summary.SlicesOf(q.Names) {
-			if failure == nil && slice > 0 && counts.HasSlice(slice) {
+		for _, metricShard := range summary.MetricShardsOf(q.Names) {
+			if failure == nil && metricShard > 0 && counts.HasMetricShard(metricShard) {
 				left++
-				p.fetchSlice(q, slice, func(part *summary.Summary, _ *body.Body, err error) {
+				p.fetchMetricShard(q, metricShard, func(part *summary.Summary, _ *body.Body, err error) {
 					parts, failure = append(parts, part), cmp.Or(failure, err)
 					end()
 				})
@@ -75,10 +75,10 @@ func (p *Reader) fetchRows(q recall.Query, done func([][]byte, error)) {
 	})
 }
 
-// readPage reads the page of a shelf's live rows that has an epoch, or only that epoch if the page is too large.
-func (p *Reader) readPage(shelf settle.Shelf, epoch int64, done func([]settle.Row, error)) {
+// readPage reads the page of a history shard's live rows that has an epoch, or only that epoch if the page is too large.
+func (p *Reader) readPage(historyShard settle.Shard, epoch int64, done func([]settle.Row, error)) {
 	read := func(first, epochs int64, done func([]settle.Row, error)) {
-		p.Settled(settle.Query{Shelf: shelf, From: settle.EpochOf(p.Epochs, first).Start, To: settle.EpochOf(p.Epochs, first+epochs).Start, Step: settle.Verbatim}, done)
+		p.Settled(settle.Query{Shard: historyShard, From: settle.EpochOf(p.Epochs, first).Start, To: settle.EpochOf(p.Epochs, first+epochs).Start, Step: settle.Verbatim}, done)
 	}
 	read(epoch&^(rowsPage-1), rowsPage, func(rows []settle.Row, err error) {
 		if errors.Is(err, settle.ErrTooLarge) {
@@ -89,18 +89,18 @@ func (p *Reader) readPage(shelf settle.Shelf, epoch int64, done func([]settle.Ro
 	})
 }
 
-// liveKey returns the key of slice 0 of a total's live rows.
+// liveKey returns the key of metric shard 0 of a total's live rows.
 func (p *Reader) liveKey(q recall.Query) settle.Key {
 	return settle.LiveKey(p.Epochs, q.Total.Epoch, uint8(q.Lane), q.Version)
 }
 
-func (p *Reader) fetchSlice(q recall.Query, slice int, done func(*summary.Summary, *body.Body, error)) {
+func (p *Reader) fetchMetricShard(q recall.Query, metricShard int, done func(*summary.Summary, *body.Body, error)) {
 	key := p.liveKey(q)
-	key.Slice = uint8(slice)
-	p.readPage(key.Shelf(), q.Total.Epoch, func(rows []settle.Row, err error) {
+	key.MetricShard = uint8(metricShard)
+	p.readPage(key.Shard(), q.Total.Epoch, func(rows []settle.Row, err error) {
 		at := slices.IndexFunc(rows, func(row settle.Row) bool { return row.Key == key })
 		if at < 0 {
-			if slice == 0 {
+			if metricShard == 0 {
 				p.noteSubstitute(key, rows)
 			}
 			done(nil, nil, cmp.Or(err, recall.ErrNotHeld))
@@ -108,7 +108,7 @@ func (p *Reader) fetchSlice(q recall.Query, slice int, done func(*summary.Summar
 		}
 		var part *summary.Summary
 		var counts *body.Body
-		p.Recall.Offload(func() { part, counts, err = body.ReadStripe(rows[at].Body) }, func() {
+		p.Recall.Offload(func() { part, counts, err = body.ReadSeriesShard(rows[at].Body) }, func() {
 			if err == nil && (part.Fingerprint != q.Version || part.Epoch != q.Total.Epoch) {
 				err = recall.ErrNotHeld
 			}

@@ -14,10 +14,10 @@ import (
 
 func TestLabelledMetricsOfSingleEpochsOutlastACrashOfTheWholeFleet(t *testing.T) {
 	t.Parallel()
-	for name, stripeBytes := range map[string]int{"one stripe": oneStripe, "many": smallStripes} {
+	for name, shardBytes := range map[string]int{"one series shard": oneSeriesShard, "many": smallSeriesShards} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFleet(t, scenario.Options{Seed: 12, Nodes: 6, Day: scenario.Lossy}, stripeBytes)
+			f := newFleet(t, scenario.Options{Seed: 12, Nodes: 6, Day: scenario.Lossy}, shardBytes)
 			f.after(22, 3*second)
 			before := f.want(0, 5, node.Ask{}, f.everyone(5, 5)).Figures.Summaries
 			for _, m := range f.all {
@@ -38,7 +38,7 @@ func TestLabelledMetricsOfSingleEpochsOutlastACrashOfTheWholeFleet(t *testing.T)
 // A few late timers count as strain for two epochs.
 func TestABriefStallDoesNotKeepAReaderFromTheLiveRows(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 12, Nodes: 6}, oneStripe)
+	f := newFleet(t, scenario.Options{Seed: 12, Nodes: 6}, oneSeriesShard)
 	f.after(8, 3*second)
 	for _, m := range f.all {
 		f.Kill(m)
@@ -56,7 +56,7 @@ func TestABriefStallDoesNotKeepAReaderFromTheLiveRows(t *testing.T) {
 
 func TestAnEpochIsReadFromItsLiveRowsThoughItsNeighboursFillAMessage(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 12, Nodes: 8}, oneStripe)
+	f := newFleet(t, scenario.Options{Seed: 12, Nodes: 8}, oneSeriesShard)
 	f.after(22, 3*second)
 	for _, m := range f.all {
 		f.Kill(m)
@@ -71,7 +71,7 @@ func TestAnEpochIsReadFromItsLiveRowsThoughItsNeighboursFillAMessage(t *testing.
 	}
 }
 
-// spoilingStore loses the figures in the stripes' live rows of the fleet's spoilt epoch.
+// spoilingStore loses the figures in the series shards' live rows of the fleet's spoilt epoch.
 type spoilingStore struct {
 	settle.Store
 	fleet *fleet

@@ -10,7 +10,7 @@ import (
 	"peerstat/internal/testtool"
 )
 
-// A stripe may count the first node of a region that the headline has not heard of.
+// A series shard may count the first node of a region that the headline has not heard of.
 func TestABreakdownFailsIfItCannotNameARegionThatHasFigures(t *testing.T) {
 	var leaves []*summary.Summary
 	result := Result{Regions: map[uint32][]*summary.Summary{}}
@@ -20,9 +20,9 @@ func TestABreakdownFailsIfItCannotNameARegionThatHasFigures(t *testing.T) {
 		leaf := readings.Freeze(summary.Origin{ID: ident.Of(region, "a"), Name: "a", Epoch: 9})
 		leaves, result.Regions[ident.RegionOf(region)] = append(leaves, leaf), []*summary.Summary{{}, leaf}
 	}
-	stripe, err := summary.Merge(9, ident.Fleet, leaves, summary.Names{})
+	shard, err := summary.Merge(9, ident.Fleet, leaves, summary.Names{})
 	testtool.Must(t, err)
-	result.Summaries = []*summary.Summary{{}, stripe}
+	result.Summaries = []*summary.Summary{{}, shard}
 	testtool.Must(t, result.settleRegions(map[ident.Prefix]bool{recall.RegionPrefix("fra"): true, recall.RegionPrefix("new"): true}))
 	if err := result.settleRegions(map[ident.Prefix]bool{recall.RegionPrefix("fra"): true}); !errors.Is(err, errRegionsDiffer) {
 		t.Errorf("got %v", err)

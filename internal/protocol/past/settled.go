@@ -15,7 +15,7 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// fetched is the rows that keepers have given for some minutes, of the history and of the groups of regions.
+// fetched is the rows that history replicas have given for some minutes, of the history and of the groups of regions.
 type fetched []settle.Row
 
 func (f fetched) bytes() (n int) {
@@ -25,39 +25,39 @@ func (f fetched) bytes() (n int) {
 	return n
 }
 
-// fetchSettled fetches the slices that a window needs of the minutes from from up to to, in steps of so many minutes or all in one.
+// fetchSettled fetches the metric shards that a window needs of the minutes from from up to to, in steps of so many minutes or all in one.
 func (p *Reader) fetchSettled(ask WindowAsk, from, to, step int64, done func(fetched, error)) {
 	var all fetched
 	var failure error
-	asked, left, bytes := map[settle.Shelf]bool{}, 1, 0
+	asked, left, bytes := map[settle.Shard]bool{}, 1, 0
 	end := func() {
 		if left--; left == 0 {
 			done(all, failure)
 		}
 	}
-	var fetch func(shelf settle.Shelf)
-	fetch = func(shelf settle.Shelf) {
-		if asked[shelf] || failure != nil {
+	var fetch func(historyShard settle.Shard)
+	fetch = func(historyShard settle.Shard) {
+		if asked[historyShard] || failure != nil {
 			return
 		}
-		asked[shelf], left = true, left+1
-		p.Settled(settle.Query{Shelf: shelf, From: 60 * from, To: 60 * to, Step: 60 * step, Metrics: ask.Metrics, Labels: ask.Labels, Cuts: ask.Cuts}, func(rows []settle.Row, err error) {
+		asked[historyShard], left = true, left+1
+		p.Settled(settle.Query{Shard: historyShard, From: 60 * from, To: 60 * to, Step: 60 * step, Metrics: ask.Metrics, Labels: ask.Labels, Cuts: ask.Cuts}, func(rows []settle.Row, err error) {
 			defer end()
 			if all, bytes = append(all, rows...), bytes+fetched(rows).bytes(); bytes > maxBytes || errors.Is(err, settle.ErrTooLarge) {
 				err = ErrTooLarge
 			}
-			if failure = cmp.Or(failure, err); shelf == settle.HistoryShelf(0) {
-				for _, next := range body.Shelves(rows, summary.SlicesOf(ask.Metrics), ask.ByRegion) {
+			if failure = cmp.Or(failure, err); historyShard == settle.TopShard(0) {
+				for _, next := range body.HistoryShards(rows, summary.MetricShardsOf(ask.Metrics), ask.ByRegion) {
 					fetch(next)
 				}
 			}
 		})
 	}
-	// Slice 0 says which others there are. Those of named metrics are not worth waiting for that.
-	fetch(settle.HistoryShelf(0))
-	for _, slice := range summary.SlicesOf(ask.Metrics) {
+	// Metric shard 0 says which others there are. Those of named metrics are not worth waiting for that.
+	fetch(settle.TopShard(0))
+	for _, metricShard := range summary.MetricShardsOf(ask.Metrics) {
 		if len(ask.Metrics) > 0 {
-			fetch(settle.HistoryShelf(slice))
+			fetch(settle.TopShard(metricShard))
 		}
 	}
 	end()
@@ -92,7 +92,7 @@ type surroundings struct {
 	// unsettled is the first epoch whose rows may still be on their way on a calm day.
 	unsettled int64
 	// These are as in Host.
-	reachesKeepers, isWithMost bool
+	reachesHistory, isWithMost bool
 	// stated is the size of the fleet that the operator has given the node for the epochs from statedFrom on, or 0.
 	stated     int
 	statedFrom int64
@@ -101,7 +101,7 @@ type surroundings struct {
 }
 
 func (p *Reader) surroundingsOf(in recall.Span, names map[uint32]string) surroundings {
-	known := surroundings{answers: p.answers(in), old: p.isOld(in.Last), reachesKeepers: p.ReachesKeepers(), isWithMost: p.IsWithMost(), names: names}
+	known := surroundings{answers: p.answers(in), old: p.isOld(in.Last), reachesHistory: p.ReachesHistory(), isWithMost: p.IsWithMost(), names: names}
 	known.oldest, known.unsettled = p.oldest(), p.Epochs.At(p.Now.Wall-settlesIn)
 	known.stated, known.statedFrom = p.Expect, p.statedFrom(known.answers)
 	return known
@@ -163,7 +163,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open, isUnheard: open && isUnheard && debts == nil, WrittenOff: fleet.WrittenOff, Amended: amended,
 	}
 	f.CountersOnly = cutting == body.CountersOnly
-	f.StripesDiffer = slices.ContainsFunc(pieces, func(c piece) bool { return c.live.StripesDiffer })
+	f.SeriesShardsDiffer = slices.ContainsFunc(pieces, func(c piece) bool { return c.live.SeriesShardsDiffer })
 	f.await(debts, known.old)
 	f.takeRows(known.answers, fleet.Counted) // An answer that counts fewer nodes than the window has been healed since.
 	f.Partial = f.Partial || anyDoubts(known.answers, fleet)
@@ -173,7 +173,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	return f, err
 }
 
-// anyDoubts reports whether a live answer that has not healed knows of nodes that the window's keepers do not, or doubts that it has them all.
+// anyDoubts reports whether a live answer that has not healed knows of nodes that the window's history replicas do not, or doubts that it has them all.
 func anyDoubts(answers []Answer, w *summary.Window) bool {
 	return slices.ContainsFunc(answers, func(a Answer) bool {
 		return a.Partial && a.Counted >= w.Counted && (a.Counted < a.Expects && a.Expects > w.MostExpected || total.NearlyAll(a.Counted, a.Expects))

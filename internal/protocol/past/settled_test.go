@@ -37,7 +37,7 @@ var everyView = []node.Ask{{}, {Metrics: []string{"requests"}}, {Metrics: []stri
 
 func TestBothSidesOfACutOweAndThenHeal(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 18, Day: scenario.Lossy}, smallStripes)
+	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 18, Day: scenario.Lossy}, smallSeriesShards)
 	away, first := f.s.Nodes[len(f.all)-1].Region, f.minuteFrom(4)
 	near := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return f.s.Nodes[m].Region == away })
 	readers, last := []int{near[0], len(f.all) - 1}, first+17
@@ -45,7 +45,7 @@ func TestBothSidesOfACutOweAndThenHeal(t *testing.T) {
 	heal := f.Cut(scenario.Regions(away))
 	f.after(last, 25*second)
 	for _, reader := range readers {
-		// The minute before the cut is whole on either side, whichever has its keepers.
+		// The minute before the cut is whole on either side, whichever has its history replicas.
 		f.want(reader, 0, f.minutes(first, first+5, node.Ask{Metrics: []string{"requests"}}), f.everyone(first, first+5))
 		r, err := f.read(reader, 0, f.minutes(first, last, node.Ask{Metrics: []string{"requests"}}))
 		if err != nil || r.Final || r.Window.Owed < 10 || r.Window.Counted >= r.Window.Expected {
@@ -71,7 +71,7 @@ func TestBothSidesOfACutOweAndThenHeal(t *testing.T) {
 
 func TestACalmWindowIsFinalAtItsDeadlineAndStaysAsItIs(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 5, Nodes: 30, Layout: scenario.World}, smallStripes)
+	f := newFleet(t, scenario.Options{Seed: 5, Nodes: 30, Layout: scenario.World}, smallSeriesShards)
 	first := f.minuteFrom(4)
 	for last := first + 19; last < first+26; last++ {
 		f.runTo(f.s.Calendar().Deadline(last) + second/10)
@@ -88,7 +88,7 @@ func TestACalmWindowIsFinalAtItsDeadlineAndStaysAsItIs(t *testing.T) {
 // Its figures are those of the moment at which it began, and those could still be revised.
 func TestAReadThatBeganBeforeTheDeadlineIsNotFinal(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 5, Nodes: 12, Layout: scenario.World}, smallStripes)
+	f := newFleet(t, scenario.Options{Seed: 5, Nodes: 12, Layout: scenario.World}, smallSeriesShards)
 	last := f.minuteFrom(4) + 5
 	readAcross(t, f, last, node.Ask{ByRegion: true, Live: true}, f.s.Calendar().Deadline(last))
 	readAcross(t, f, last, node.Ask{ByRegion: true}, f.s.Calendar().Close(last)+time.Minute)
@@ -113,13 +113,13 @@ func readAcross(t *testing.T, f *fleet, last int64, ask node.Ask, deadline time.
 	}
 }
 
-func TestAWindowOutlastsAnEpochsHolders(t *testing.T) {
+func TestAWindowOutlastsAnEpochsReplicas(t *testing.T) {
 	t.Parallel()
 	for name, before := range map[string]func(f *fleet, lost int64, reader int){
 		"calm": func(*fleet, int64, int) {},
 		"they were cut off as the minute ended": func(f *fleet, lost int64, _ int) {
 			f.after(lost+3, 14*second)
-			defer f.Cut(scenario.Nodes(f.holders(lost)...))()
+			defer f.Cut(scenario.Nodes(f.replicas(lost)...))()
 			f.after(lost+6, 5*second)
 		},
 		"the reader was cut off": func(f *fleet, lost int64, reader int) {
@@ -130,19 +130,19 @@ func TestAWindowOutlastsAnEpochsHolders(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFleet(t, scenario.Options{Seed: 5, Nodes: 40, Layout: scenario.World}, oneStripe)
+			f := newFleet(t, scenario.Options{Seed: 5, Nodes: 40, Layout: scenario.World}, oneSeriesShard)
 			lost := f.apart(3)
 			f.spoilt = lost
-			holders := f.holders(lost)
-			reader := slices.IndexFunc(f.all, func(m int) bool { return !slices.Contains(holders, m) })
+			replicas := f.replicas(lost)
+			reader := slices.IndexFunc(f.all, func(m int) bool { return !slices.Contains(replicas, m) })
 			before(f, lost, reader)
 			f.after(lost+14, 3*second)
-			f.restart(holders...)
+			f.restart(replicas...)
 			f.after(lost+15, 3*second)
-			if r, _ := f.read(holders[0], lost, node.Ask{}); r.Total != nil {
+			if r, _ := f.read(replicas[0], lost, node.Ask{}); r.Total != nil {
 				t.Fatal("the epoch is not lost")
 			}
-			for _, machine := range []int{reader, holders[0]} {
+			for _, machine := range []int{reader, replicas[0]} {
 				f.want(machine, lost+3, node.Ask{Window: time.Minute}, f.everyone(lost-2, lost+3))
 			}
 		})
@@ -153,8 +153,8 @@ func TestAWindowOutlastsAnEpochsHolders(t *testing.T) {
 func TestAWindowOutlastsSingleEpochs(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 9, Nodes: 3}, oneStripe)
-	alone := f.minuteFrom(6) + 5 // the only epoch of its minute that has stripes
+	f := newFleet(t, scenario.Options{Seed: 9, Nodes: 3}, oneSeriesShard)
+	alone := f.minuteFrom(6) + 5 // the only epoch of its minute that has series shards
 	f.routesIn = func(epoch int64) int { return 700 * int(min(max(epoch+1-alone, 0), 1)) }
 	last := alone + 150
 	f.spoilt = alone + 2
@@ -171,7 +171,7 @@ func TestWritesOfTheEpochOfACrashSettle(t *testing.T) {
 	for name, victims := range map[string][]int{"one node": {2}, "all": {0, 1, 2, 3, 4, 5}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFleet(t, scenario.Options{Seed: 2, Nodes: 6}, smallStripes)
+			f := newFleet(t, scenario.Options{Seed: 2, Nodes: 6}, smallSeriesShards)
 			first := f.minuteFrom(4)
 			f.after(first+2, -second)
 			for _, m := range victims {
@@ -196,7 +196,7 @@ func TestACleanStopThatTheFleetMissedIsNotOwedForEver(t *testing.T) {
 	for name, victims := range map[string][]int{"inside a cut": {2}, "of the whole fleet": {0, 1, 2, 3, 4}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := newFleet(t, scenario.Options{Seed: 2, Nodes: 5}, oneStripe)
+			f := newFleet(t, scenario.Options{Seed: 2, Nodes: 5}, oneSeriesShard)
 			first := f.minuteFrom(4)
 			f.after(first+2, -second)
 			heal := f.Cut(scenario.Nodes(victims...))
@@ -225,7 +225,7 @@ func TestANodeThatComesBackPaysNoOtherNodesDebt(t *testing.T) {
 	for _, how := range []scenario.Action{scenario.Leave, scenario.Stop, scenario.Kill} {
 		t.Run(string(how), func(t *testing.T) {
 			t.Parallel()
-			f := newFleet(t, scenario.Options{Seed: 2, Nodes: 7, Layout: scenario.World}, oneStripe)
+			f := newFleet(t, scenario.Options{Seed: 2, Nodes: 7, Layout: scenario.World}, oneSeriesShard)
 			f.after(5, 3*second)
 			f.Do(scenario.Event{Action: how, Node: 3})
 			first := f.minuteFrom(14)
@@ -243,7 +243,7 @@ func TestANodeThatComesBackPaysNoOtherNodesDebt(t *testing.T) {
 
 func TestMinutesAreNotFinalWhileANodeIsAwayThatIsNoLongerExpected(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 4, Nodes: 5, Layout: scenario.World}, oneStripe)
+	f := newFleet(t, scenario.Options{Seed: 4, Nodes: 5, Layout: scenario.World}, oneSeriesShard)
 	f.routesIn = func(int64) int { return 0 }
 	f.after(5, 8*second)
 	heal := f.Cut(scenario.Nodes(2))
@@ -267,7 +267,7 @@ func TestDaysOfHistory(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const epoch, perDay, days = time.Minute, 1440, 35
-	f := newFleet(t, scenario.Options{Seed: 3, Nodes: 4, Epoch: epoch}, oneStripe)
+	f := newFleet(t, scenario.Options{Seed: 3, Nodes: 4, Epoch: epoch}, oneSeriesShard)
 	f.routesIn = func(int64) int { return 2 }
 	first := 10 + (perDay-(f.Base()+10)%perDay)%perDay // of the first whole day
 	skipTo := func(day int64) {
@@ -335,7 +335,7 @@ func TestDaysOfHistory(t *testing.T) {
 // The reader's own answers say nothing of that time, once it has restarted or an hour has passed.
 func TestMinutesFromBeforeTheFleetsStartTurnFinal(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t, scenario.Options{Seed: 2, Nodes: 4}, oneStripe)
+	f := newFleet(t, scenario.Options{Seed: 2, Nodes: 4}, oneSeriesShard)
 	f.routesIn = func(int64) int { return 0 }
 	last := f.minuteFrom(3) - 1
 	f.after(last+2, 3*second)
@@ -359,10 +359,10 @@ func TestMinutesFromBeforeTheFleetsStartTurnFinal(t *testing.T) {
 }
 
 // Answers that count every node may still lack writes that came late.
-func TestAWindowThatNoKeeperAnswersIsOwed(t *testing.T) {
+func TestAWindowThatNoHistoryReplicaAnswersIsOwed(t *testing.T) {
 	t.Parallel()
 	for _, layout := range []scenario.Options{{Seed: 2, Nodes: 24}, {Seed: 2, Nodes: 40, Layout: scenario.World}} {
-		f := newFleet(t, layout, oneStripe)
+		f := newFleet(t, layout, oneSeriesShard)
 		f.routesIn = func(int64) int { return 0 }
 		first, ended, open := f.minuteFrom(4), 0, 0
 		f.after(first+24, 8*second)

@@ -91,8 +91,8 @@ func (c piece) liveSheet(ask WindowAsk) sheet {
 		First: c.First, Epochs: f.Epochs, Missing: f.MissingEpochs, Owed: f.Owed,
 		Counted: f.Counted, Expected: f.Expected, MostExpected: f.MostExpected, Feeding: headline.Feeding, Incomplete: headline.Incomplete,
 	}
-	for _, stripe := range f.Summaries {
-		census.Counted = min(census.Counted, stripe.Counted)
+	for _, seriesShard := range f.Summaries {
+		census.Counted = min(census.Counted, seriesShard.Counted)
 	}
 	if f.Partial {
 		census.Partial = 1
@@ -125,20 +125,20 @@ func (ask WindowAsk) coarsen(w *summary.Window) *summary.Window {
 }
 
 func (c piece) settledSheet(ask WindowAsk) (s sheet, err error) {
-	var fleet body.Slices
-	regions := map[uint32]*body.Slices{}
+	var fleet body.ShardRows
+	regions := map[uint32]*body.ShardRows{}
 	for _, row := range c.rows {
 		into := &fleet
 		if row.Level == settle.Region {
-			regions[row.ID.Region] = cmp.Or(regions[row.ID.Region], new(body.Slices))
+			regions[row.ID.Region] = cmp.Or(regions[row.ID.Region], new(body.ShardRows))
 			into = regions[row.ID.Region]
 		}
-		if into[row.Slice], err = body.Read(row, c.First, c.Last); err != nil {
+		if into[row.MetricShard], err = body.Read(row, c.First, c.Last); err != nil {
 			return s, err
 		}
-		s.cutting = max(s.cutting, into[row.Slice].Cutting())
+		s.cutting = max(s.cutting, into[row.MetricShard].Cutting())
 	}
-	wanted := summary.SlicesOf(ask.Metrics)
+	wanted := summary.MetricShardsOf(ask.Metrics)
 	s = sheet{cutting: s.cutting, regions: map[uint32]*summary.Window{}, names: map[uint32]string{}, oneSided: settle.AnyOneSided(c.rows)}
 	if s.fleet, s.proof = fleet.Window(c.First, c.Last, wanted); !ask.rising { // Until then live answers stand in for rows as a matter of course.
 		s.fleet.Owed = max(s.fleet.Owed, s.proof.Lacks)

@@ -53,13 +53,13 @@ func (p *Reader) fetchStated(ask WindowAsk, c *piece, done func()) {
 	})
 }
 
-// fetchCounts gives done whom the keepers count in some minutes, or nil if that is nobody or cannot be had.
+// fetchCounts gives done whom the history replicas count in some minutes, or nil if that is nobody or cannot be had.
 func (p *Reader) fetchCounts(ask WindowAsk, from, to int64, done func(*summary.Window)) {
-	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * from, To: 60 * to, Metrics: noMetric, Cuts: ask.Cuts}, func(rows []settle.Row, err error) {
+	p.Settled(settle.Query{Shard: settle.TopShard(0), From: 60 * from, To: 60 * to, Metrics: noMetric, Cuts: ask.Cuts}, func(rows []settle.Row, err error) {
 		var counts *summary.Window
 		if in := p.spanOf(from, to); err == nil && len(rows) > 0 {
 			if b, err := body.Read(rows[0], in.First, in.Last); err == nil && b.CountsNodes() {
-				counts, _ = body.Slices{b}.Window(in.First, in.Last, nil)
+				counts, _ = body.ShardRows{b}.Window(in.First, in.Last, nil)
 			}
 		}
 		done(counts)

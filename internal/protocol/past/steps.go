@@ -31,7 +31,7 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figu
 		}
 		gaps := p.gaps(rows, from, to, step)
 		p.showsStandIns(gaps, from, to, func(doubted bool) {
-			if doubted || len(gaps) > 0 && !p.ReachesKeepers() {
+			if doubted || len(gaps) > 0 && !p.ReachesHistory() {
 				done(nil, errOutOfReach)
 				return
 			}
@@ -50,7 +50,7 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figu
 func (p *Reader) gaps(rows fetched, from, to, step int64) (gaps []recall.Span) {
 	has := map[int64]bool{}
 	for _, row := range rows {
-		has[row.Start/60] = has[row.Start/60] || row.Level == settle.History && row.Slice == 0
+		has[row.Start/60] = has[row.Start/60] || row.Level == settle.History && row.MetricShard == 0
 	}
 	for minute := from; minute < to; minute += step {
 		if in := p.spanOf(minute, minute+step); !has[minute] && in.First <= in.Last && !p.isUnsettled(in.First) {

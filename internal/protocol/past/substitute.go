@@ -9,10 +9,10 @@ import (
 	"peerstat/internal/protocol/settle"
 )
 
-// A node may end an epoch on a stripe's total that nobody has kept, because the other nodes ended on another.
+// A node may end an epoch on a series shard's total that nobody has kept, because the other nodes ended on another.
 // A window then takes the total that the live rows have, and states whom that counts. A read of that one epoch still fails.
 
-// substitute is another total of a stripe and epoch, and until when it is fetched without a search for the node's own.
+// substitute is another total of a series shard and epoch, and until when it is fetched without a search for the node's own.
 type substitute struct {
 	recall.Cover
 	until time.Duration
@@ -33,7 +33,7 @@ func (p *Reader) noteSubstitute(lacked settle.Key, rows []settle.Row) {
 	}
 }
 
-// fetchOrSubstitute fetches a stripe of an epoch that has ended, for a window. If it turns to a substitute, it changes the want to match.
+// fetchOrSubstitute fetches a series shard of an epoch that has ended, for a window. If it turns to a substitute, it changes the want to match.
 func (r *read) fetchOrSubstitute(w *want, done func([][]byte, error)) {
 	p := r.reader
 	substituted := func() bool {

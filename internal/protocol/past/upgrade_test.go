@@ -29,12 +29,12 @@ func TestTheLastMinuteOfAnEarlierReleaseDoesNotShrink(t *testing.T) {
 	epochs := clock.Epochs{Length: 10 * time.Second}
 	p := New(Host{
 		Epochs: epochs, Now: &clock.Time{Wall: (minute + 5) * time.Minute}, Recall: &recall.Service{Host: recall.Host{Archive: recall.NewArchive(epochs)}},
-		ReachesKeepers: func() bool { return true }, IsWithMost: func() bool { return true },
+		ReachesHistory: func() bool { return true }, IsWithMost: func() bool { return true },
 		Answer: func(epoch int64) (Answer, bool) {
 			return Answer{Entry: recall.Entry{Total: total.New(&summary.Summary{Head: summary.Head{Epoch: epoch, Prefix: ident.Fleet, Counted: 9}}, nil)}, Expects: 9}, true
 		},
 	})
-	row := settle.Row{Key: settle.Key{Source: settle.Source(settle.HistoryShelf(0)), Period: settle.Period{Start: 60 * minute, Span: settle.Minute}}}
+	row := settle.Row{Key: settle.Key{Source: settle.Source(settle.TopShard(0)), Period: settle.Period{Start: 60 * minute, Span: settle.Minute}}}
 	blank, err := body.Figures{Epochs: epochs, Turns: new(body.Turns)}.Over([]settle.Row{row}, nil)
 	testtool.Must(t, err)
 	census := summary.Census{First: first, Epochs: 6, Missing: 5, Lead: 5, Partial: 1, Counted: 4, Expected: 9, MostExpected: 9, NodeEpochs: 4}

@@ -50,8 +50,8 @@ type Window struct {
 	Partial bool
 	// Counted and Expected are those of the epoch that counted the fewest nodes.
 	Counted, Expected int
-	// StripesDiffer is set if a stripe that was read counts other nodes than its epoch's live answer. Their lowest counts may still be equal.
-	StripesDiffer bool
+	// SeriesShardsDiffer is set if a series shard that was read counts other nodes than its epoch's live answer. Their lowest counts may still be equal.
+	SeriesShardsDiffer bool
 	// MostExpected is the most nodes that any epoch expected.
 	MostExpected int
 	// Owed is how many node-epochs of its whole minutes are expected, and have not come.
@@ -100,7 +100,7 @@ type Figures struct {
 	ByRegion []Region
 	// lostEpochs is set if some epochs are missing though the node has their answers.
 	lostEpochs bool
-	// lostRows is set if the keepers that were reached lack rows which the history is known to have had.
+	// lostRows is set if the history replicas that were reached lack rows which the history is known to have had.
 	lostRows bool
 }
 
@@ -112,7 +112,7 @@ type part struct {
 	from, to int64
 	// compared is set if they come from live answers, but for the series of which their rows have more, as after a dated write.
 	compared bool
-	// essential is set if no live answers can make up for its rows, and doubted if the keepers that replied lack rows that they must have.
+	// essential is set if no live answers can make up for its rows, and doubted if the history replicas that replied lack rows that they must have.
 	essential, doubted bool
 	// lead is how many epochs of the first of them are left to the part before.
 	lead int
@@ -129,7 +129,7 @@ type sharedWindow struct {
 
 // ReadWindow calls done once. A window's whole minutes come from the settled view, and its ends from live answers.
 // An epoch's series comes from one of them only. A minute is taken from the node's own answers too if those have all that it can have, if they
-// count more than its keepers do, or if no keeper is reached.
+// count more than its history replicas do, or if no replica is reached.
 func (p *Reader) ReadWindow(ask WindowAsk, done func(Figures, error)) {
 	ask.Metrics = slices.Compact(slices.Sorted(slices.Values(ask.Metrics)))
 	p.History.Refill(recall.Span{First: max(ask.First, min(p.oldest(), ask.Last)), Last: ask.Last}, func() {
@@ -192,18 +192,18 @@ func (f Figures) size() (bytes int) {
 // noMetric is no metric's name, so it selects only counts of nodes.
 var noMetric = []string{" "}
 
-// survey asks whom the keepers count in each of the minutes that the node has answers for, and reads each from the better view.
+// survey asks whom the history replicas count in each of the minutes that the node has answers for, and reads each from the better view.
 func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)) {
 	known := max(from, p.Epochs.MinuteOf(p.oldest()))
 	if known >= to {
 		p.readParts(ask, p.plan(ask, from, to, to, nil), "", done)
 		return
 	}
-	// The keepers nearly always have a minute that has had time to settle. Equal reads share a result, so theirs is on its way by the time that is known.
+	// The history replicas nearly always have a minute that has had time to settle. Equal reads share a result, so theirs is on its way by the time that is known.
 	if !p.isUnsettled(p.spanOf(from, to).Last) {
 		p.fetchSettled(ask, from, to, 0, func(fetched, error) {})
 	}
-	p.Settled(settle.Query{Shelf: settle.HistoryShelf(0), From: 60 * known, To: 60 * to, Step: 60, Metrics: noMetric}, func(rows []settle.Row, err error) {
+	p.Settled(settle.Query{Shard: settle.TopShard(0), From: 60 * known, To: 60 * to, Step: 60, Metrics: noMetric}, func(rows []settle.Row, err error) {
 		minutes := map[int64]*body.Body{}
 		for i := 0; i < len(rows) && err == nil; i++ {
 			in := p.spanOf(rows[i].Start/60, rows[i].Start/60+1)
@@ -250,7 +250,7 @@ func (p *Reader) orByTheHour(ask WindowAsk, from, known, to int64, minutes map[i
 	}
 }
 
-// readSurveyed is the rest of survey, given the keepers' rows of the minutes from known on.
+// readSurveyed is the rest of survey, given the history replicas' rows of the minutes from known on.
 func (p *Reader) readSurveyed(ask WindowAsk, from, known, to int64, minutes map[int64]*body.Body, done func(Figures, error)) {
 	parts, settled := p.plan(ask, from, known, to, minutes), p.plan(ask, from, to, to, nil)
 	p.readParts(ask, parts, "", func(f Figures, err error) {
@@ -262,7 +262,7 @@ func (p *Reader) readSurveyed(ask WindowAsk, from, known, to int64, minutes map[
 			done(f, err)
 			return
 		}
-		// The figures behind the node's own answers are out of reach, so the keepers may have more after all.
+		// The figures behind the node's own answers are out of reach, so the history replicas may have more after all.
 		p.readParts(ask, settled, "", func(kept Figures, failure error) {
 			if kept.Open = true; failure == nil && (err != nil || kept.MissingEpochs < f.MissingEpochs) {
 				f, err = kept, nil
@@ -272,7 +272,7 @@ func (p *Reader) readSurveyed(ask WindowAsk, from, known, to int64, minutes map[
 	})
 }
 
-// planCompared is the plan for keepers that have lost rows. It compares the minutes from known on with the node's own answers.
+// planCompared is the plan for history replicas that have lost rows. It compares the minutes from known on with the node's own answers.
 func (p *Reader) planCompared(ask WindowAsk, from, known, to int64) []part {
 	parts := p.plan(ask, from, known, known, nil)
 	parts[len(parts)-1] = part{Span: p.spanOf(known, to), from: known, to: to, compared: true, open: true}
@@ -338,7 +338,7 @@ func (p *Reader) owedBy(in recall.Span) (owed int64) {
 	return owed
 }
 
-// plan divides a window into parts. Its minutes from from up to to may settle, and the keepers have these of the ones from known on.
+// plan divides a window into parts. Its minutes from from up to to may settle, and the history replicas have these of the ones from known on.
 func (p *Reader) plan(ask WindowAsk, from, known, to int64, minutes map[int64]*body.Body) (parts []part) {
 	add := func(next part) {
 		switch last := len(parts) - 1; {

@@ -67,13 +67,13 @@ func (a *Archive) Between(in Span) []Entry {
 	return a.entries[first:end]
 }
 
-// wants reports whether a peer's entry would add anything. A total that is here is final, but may lack stripes.
+// wants reports whether a peer's entry would add anything. A total that is here is final, but may lack shards.
 func (a *Archive) wants(theirs Entry) bool {
 	e, has := a.Get(theirs.Epoch)
 	return !has || theirs.complete() && !e.complete() && theirs.Digest == e.Digest
 }
 
-// Add stores an entry, or if its epoch has the same total takes the stripes that it lacks.
+// Add stores an entry, or if its epoch has the same total takes the shards that it lacks.
 func (a *Archive) Add(e Entry) {
 	switch at, found := a.find(e.Epoch); {
 	case !found:

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// An ask that the allowance holds back has told the node nothing about its peer, and is no reason to ask another.
+// An ask that the datagram rate limit holds back has told the node nothing about its peer, and is no reason to ask another.
 func TestSearchesOnAStarvedHostAskLittleMoreThanCanBeSent(t *testing.T) {
 	g := newRig()
 	sv := g.service

@@ -59,7 +59,7 @@ func (sv *Service) Unabridge(t *total.Total, done func(*total.Total, error)) {
 		done(t, nil)
 		return
 	}
-	// No metric has the empty name, so the holder sends none.
+	// No metric has the empty name, so the replica sends none.
 	sv.fetchRecord(Query{Total: t, Version: t.Fingerprint, Names: []string{""}}, func(pieces [][]byte, err error) {
 		if err != nil {
 			done(nil, err)

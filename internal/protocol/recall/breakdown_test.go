@@ -42,14 +42,14 @@ func TestBreakdownFromAnyNode(t *testing.T) {
 	}
 }
 
-func TestBreakdownOutlivesBothRootsAndTwoHolders(t *testing.T) {
+func TestBreakdownOutlivesBothRootsAndTwoReplicas(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	w := newWorld(t, scenario.Options{Seed: 2, Nodes: 200, Day: scenario.Lossy})
 	for epoch := int64(2); epoch <= 11; epoch += 3 {
 		w.afterClose(epoch, 5*time.Second)
-		holders, spared := w.holders(epoch)[:3], int(epoch/3)%3
-		dead := slices.DeleteFunc(slices.Concat(w.roots(epoch)[:2], holders), func(m int) bool { return m == holders[spared] })
+		replicas, spared := w.replicas(epoch)[:3], int(epoch/3)%3
+		dead := slices.DeleteFunc(slices.Concat(w.roots(epoch)[:2], replicas), func(m int) bool { return m == replicas[spared] })
 		for _, err := range w.killAndRead(epoch, dead...) {
 			t.Errorf("epoch %d: %v", epoch, err)
 		}
@@ -73,7 +73,7 @@ func killEachRootWithItsAnswer(t *testing.T, seed uint64) {
 		w.afterClose(epoch, 0)
 		root := w.roots(epoch)[0]
 		w.await("the answer", func() bool {
-			return !slices.ContainsFunc(w.holders(epoch), func(m int) bool { return w.Running(m) && w.Answer(m, epoch).Total == nil })
+			return !slices.ContainsFunc(w.replicas(epoch), func(m int) bool { return w.Running(m) && w.Answer(m, epoch).Total == nil })
 		})
 		for _, err := range w.killAndRead(epoch, root) {
 			t.Errorf("epoch %d: %v", epoch, err)
@@ -139,18 +139,18 @@ func TestAFreshBreakdownTakesOneRoundTrip(t *testing.T) {
 	}
 }
 
-func TestARestartedHolderGetsTheBreakdown(t *testing.T) {
+func TestARestartedReplicaGetsTheBreakdown(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const epoch = 3
 	w := newWorld(t, scenario.Options{Seed: 19, Nodes: 600})
 	w.afterClose(epoch, 100*time.Millisecond)
-	holders := w.holders(epoch)
-	w.Kill(holders[2])
+	replicas := w.replicas(epoch)
+	w.Kill(replicas[2])
 	w.afterClose(epoch, 900*time.Millisecond)
-	w.Start(holders[2], scenario.SameDisk)
+	w.Start(replicas[2], scenario.SameDisk)
 	w.afterClose(epoch, 18*time.Second)
-	for _, err := range w.killAndRead(epoch, slices.Concat(w.roots(epoch)[:2], holders[:2])...) {
+	for _, err := range w.killAndRead(epoch, slices.Concat(w.roots(epoch)[:2], replicas[:2])...) {
 		t.Error(err)
 	}
 }
@@ -160,7 +160,7 @@ func TestBreakdownThatNobodyHoldsIsAnError(t *testing.T) {
 	w := newWorld(t, scenario.Options{Seed: 3, Nodes: 100})
 	w.afterClose(2, 16*time.Second)
 	start := w.Now()
-	lost := w.killAndRead(2, slices.Concat(w.roots(2)[:4], w.holders(2)[:3])...)
+	lost := w.killAndRead(2, slices.Concat(w.roots(2)[:4], w.replicas(2)[:3])...)
 	future := w.killAndRead(50)
 	if !errors.Is(lost[2], recall.ErrNotHeld) || future[50] == nil || w.Now()-start > 12*time.Second {
 		t.Errorf("after %v: %v and %v", w.Now()-start, lost, future)

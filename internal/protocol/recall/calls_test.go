@@ -78,18 +78,18 @@ func TestACopyDoesNotWaitForAPeerThatHasGone(t *testing.T) {
 }
 
 func TestAStopDoesNotBeginWithASuccessorThatHasLikelyGone(t *testing.T) {
-	goer, silent, stayer := peerAt("fra", "b", "10.0.0.2:1"), peerAt("fra", "c", "10.0.0.3:1"), peerAt("fra", "d", "10.0.0.4:1")
+	goer, silent, stayingPeer := peerAt("fra", "b", "10.0.0.2:1"), peerAt("fra", "c", "10.0.0.3:1"), peerAt("fra", "d", "10.0.0.4:1")
 	for name, c := range map[string]struct {
 		goers   []link.Peer
 		overdue []*call
 		want    link.Peer
 	}{
 		"one other stops":           {[]link.Peer{goer}, nil, silent},
-		"an offer has had no reply": {[]link.Peer{goer}, []*call{{to: silent}}, stayer},
-		"most stop":                 {[]link.Peer{goer, peerAt("fra", "e", "10.0.0.5:1")}, nil, stayer},
+		"an offer has had no reply": {[]link.Peer{goer}, []*call{{to: silent}}, stayingPeer},
+		"most stop":                 {[]link.Peer{goer, peerAt("fra", "e", "10.0.0.5:1")}, nil, stayingPeer},
 	} {
-		s := succession{stayers: []link.Peer{stayer}, goers: c.goers, overdue: c.overdue}
-		if order := slices.DeleteFunc(s.inOrder([]link.Peer{goer, silent, stayer}), func(p link.Peer) bool { return p == goer }); order[0] != c.want {
+		s := succession{stayingPeers: []link.Peer{stayingPeer}, goers: c.goers, overdue: c.overdue}
+		if order := slices.DeleteFunc(s.inOrder([]link.Peer{goer, silent, stayingPeer}), func(p link.Peer) bool { return p == goer }); order[0] != c.want {
 			t.Errorf("%s: the order is %v", name, order)
 		}
 	}

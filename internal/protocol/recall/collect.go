@@ -19,7 +19,7 @@ type reference struct {
 }
 
 // sourcesFor returns where a reader is to get each piece, or zero for those that this node sends.
-// A source abroad is named only for a stripe's long piece, and none if all that the reader lacks fits into a datagram.
+// A source abroad is named only for a shard's long piece, and none if all that the reader lacks fits into a datagram.
 func (sv *Service) sourcesFor(m read) []link.Peer {
 	r := sv.store.records[m.key]
 	if m.cause != collecting || r == nil {

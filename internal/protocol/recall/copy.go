@@ -19,8 +19,8 @@ const (
 	pagesAtOnce = 4
 	// maxReferrals bounds how often a reader is sent on to an earlier one.
 	maxReferrals = 16
-	// A copy that nobody waits for takes one small page each calmGap, or stripeRate times as much for a stripe.
-	calmGap, stripeRate = 10 * time.Second, 6
+	// A copy that nobody waits for takes one small page each calmGap, or shardRate times as much for a shard.
+	calmGap, shardRate = 10 * time.Second, 6
 )
 
 // cause is why a record is read. Numbers are part of the wire format.
@@ -38,7 +38,7 @@ const (
 )
 
 // read asks for a record's pieces from start up to end. The reader names by hash the pieces
-// that it has, so a holder of an earlier version copies only what was added.
+// that it has, so a replica of an earlier version copies only what was added.
 type read struct {
 	key
 	names      []string
@@ -191,7 +191,7 @@ func (c *copying) read(start, end int, t temper) {
 func (c *copying) pace(size int) {
 	if p, wait := &c.service.placing, calmGap*time.Duration(size)/calmPageSize; c.calm() {
 		if c.key.lane != engine.Headline {
-			wait /= stripeRate
+			wait /= shardRate
 		}
 		p.calmAt = max(p.calmAt, c.service.Now.Mono) + wait
 	}

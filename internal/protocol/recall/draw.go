@@ -10,17 +10,17 @@ import (
 	"peerstat/internal/protocol/lot"
 )
 
-// Holders lie in the best holderRegions of those that the total counts.
-const holderRegions = 6
+// Replicas lie in the best replicaRegions of those that the total counts.
+const replicaRegions = 6
 
 // site is a point in a region, and how many of the nodes nearest to it hold a record.
 // It has none if the region only stands in for one that fails.
 type site struct {
-	point   ident.ID
-	holders int
+	point    ident.ID
+	replicas int
 }
 
-// sitesOf returns where a record's holders are, best first. Each epoch has its own draw, which spreads the history over
+// sitesOf returns where a record's replicas are, best first. Each epoch has its own draw, which spreads the history over
 // the fleet. Only the regions that the total counts take part, so each side of a partition keeps its own.
 func (sv *Service) sitesOf(t *total.Total, y key) []site {
 	return sitesAmong(sv.serving(t.Hubs()), y)
@@ -75,13 +75,13 @@ func sitesAmong(rows []total.Region, y key) []site {
 		}
 	}
 	slices.SortFunc(regions, func(a, b drawn) int { return a.place.Compare(b.place) })
-	sites := make([]site, min(len(regions), holderRegions))
+	sites := make([]site, min(len(regions), replicaRegions))
 	spare := max(y.copies()-len(sites), 0)
 	for i := range sites {
 		sites[i] = regions[i].site
 		if i < y.copies() {
 			more := min(spare, regions[i].counted-1)
-			sites[i].holders, spare = 1+more, spare-more
+			sites[i].replicas, spare = 1+more, spare-more
 		}
 	}
 	return sites
@@ -99,7 +99,7 @@ func (sv *Service) rootSite(t *total.Total, y key) site {
 		region := ident.RegionOf(r.Name)
 		size, _ := sv.Roster.Size(region)
 		place := tree.PlaceOf(region, size)
-		if r.Present() > 0 && (best.holders == 0 || place.Compare(bestPlace) < 0) {
+		if r.Present() > 0 && (best.replicas == 0 || place.Compare(bestPlace) < 0) {
 			best, bestPlace = site{ident.ID{Region: region, Node: tree.Point(region)}, 2}, place
 		}
 	}
@@ -109,26 +109,26 @@ func (sv *Service) rootSite(t *total.Total, y key) site {
 func appendSites(b []byte, sites []site) []byte {
 	b = wire.AppendInt(b, len(sites))
 	for _, s := range sites {
-		b = wire.AppendInt(s.point.Append(b), s.holders)
+		b = wire.AppendInt(s.point.Append(b), s.replicas)
 	}
 	return b
 }
 
 func readSites(r *wire.Reader) []site {
-	sites := make([]site, r.Int(holderRegions))
+	sites := make([]site, r.Int(replicaRegions))
 	for i := range sites {
 		sites[i] = site{ident.ReadID(r), r.Int(key{}.copies())}
 	}
 	return sites
 }
 
-// IsHolder reports whether, as far as its contacts tell, this node is drawn to hold a stripe's layers.
-func (sv *Service) IsHolder(t *total.Total, lane engine.Lane) bool {
+// IsReplica reports whether, as far as its contacts tell, this node is drawn to hold a shard's layers.
+func (sv *Service) IsReplica(t *total.Total, lane engine.Lane) bool {
 	y := key{epoch: t.Epoch, lane: lane, form: Layers}
 	point := drawOf(y).Point(sv.Self.ID.Region)
 	nearer := len(sv.nearer(point, y.copies()))
 	return !sv.retiring && sv.Self.Reachable() && nearer < y.copies() &&
-		slices.ContainsFunc(sv.sitesOf(t, y), func(s site) bool { return s.point.Region == sv.Self.ID.Region && nearer < s.holders })
+		slices.ContainsFunc(sv.sitesOf(t, y), func(s site) bool { return s.point.Region == sv.Self.ID.Region && nearer < s.replicas })
 }
 
 // atMost returns the first n of list, or all if it has fewer.

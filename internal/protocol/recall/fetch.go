@@ -16,11 +16,11 @@ const (
 	hedgeAfter = 80 * time.Millisecond
 	// fetchFor is how long new searches for a record are started.
 	fetchFor = 8 * time.Second
-	// A search that finds no holder of a new record, which may not have been placed yet, is repeated every searchGap,
+	// A search that finds no replica of a new record, which may not have been placed yet, is repeated every searchGap,
 	// until one has begun placedWithin after the first.
 	searchGap    = 400 * time.Millisecond
 	placedWithin = 3 * time.Second
-	// widerBy is how many more nodes of each site than its holders a search asks.
+	// widerBy is how many more nodes of each site than its replicas a search asks.
 	widerBy = 3
 	// maxFetches bounds the records being fetched, and maxWaiters the callers who wait for one thing.
 	maxFetches = 512
@@ -29,13 +29,13 @@ const (
 
 // The errors of Fetch.
 var (
-	ErrNotHeld = errors.New("no node within reach holds it: its holders have crashed, are cut off, or had no room to keep it")
-	ErrCopy    = errors.New("its holders are busy or hard to reach: ask again")
+	ErrNotHeld = errors.New("no node within reach holds it: its replicas have crashed, are cut off, or had no room to keep it")
+	ErrCopy    = errors.New("its replicas are busy or hard to reach: ask again")
 	ErrBusy    = errors.New("this node is fetching too many at once: ask again")
 )
 
 // fetch is a record being looked for and copied. It first sends a read into each site in turn, which takes
-// one round trip if the holder is in its place. If none is, it searches the sites for nodes that have the record.
+// one round trip if the replica is in its place. If none is, it searches the sites for nodes that have the record.
 type fetch struct {
 	names     []string
 	service   *Service
@@ -51,10 +51,10 @@ type fetch struct {
 	// searches have been started, the last at searchedAt, and walks of that are under way.
 	searches, walks int
 	searchedAt      time.Duration
-	// holders have been found and not tried yet. found is set if there ever was one.
-	holders         []link.Peer
+	// replicas have been found and not tried yet. found is set if there ever was one.
+	replicas        []link.Peer
 	found, finished bool
-	// unheard is set if a node in a holder's place was silent in the last search.
+	// unheard is set if a node in a replica's place was silent in the last search.
 	unheard   bool
 	referrals int
 	proxies   proxies
@@ -85,7 +85,7 @@ func (sv *Service) fetchRecord(q Query, done func(pieces [][]byte, err error)) {
 	sv.fetchAfter(nil, q, done)
 }
 
-// Coarsen is Fetch for pieces that the node has at hand. It adds up their series as a holder would, once for all readers of the same labels.
+// Coarsen is Fetch for pieces that the node has at hand. It adds up their series as a replica would, once for all readers of the same labels.
 func (sv *Service) Coarsen(q Query, pieces [][]byte, done func(pieces [][]byte, err error)) {
 	whole := &record{pieces: pieces}
 	if q.Names = q.selection(); q.Labels == nil || whole.size() <= coarsenAbove {
@@ -174,7 +174,7 @@ func (sv *Service) entrances(sites []site, cutOff []uint32) (list []entrance) {
 		region := s.point.Prefix(ident.RegionDepth)
 		near := append(sv.Contacts.Nearest(region, s.point.Node, 1), sv.Contacts.In(region)...) // one that was down may be back
 		switch {
-		case s.holders == 0:
+		case s.replicas == 0:
 		case s.point.Region == sv.Self.ID.Region:
 			list = append(list, entrance{sv.Self, s.point, false})
 		case len(near) > 0:
@@ -199,7 +199,7 @@ func (f *fetch) advance() {
 	case len(f.entrances) > 0:
 		f.enter()
 	case f.reads > 0:
-	case len(f.holders) > 0:
+	case len(f.replicas) > 0:
 		f.copyFromNext()
 	case f.walks > 0:
 	case f.found && spent >= fetchFor:
@@ -214,7 +214,7 @@ func (f *fetch) advance() {
 	}
 }
 
-// mayBeNew reports whether the record may have been on its way to its holders when they were last asked.
+// mayBeNew reports whether the record may have been on its way to its replicas when they were last asked.
 func (f *fetch) mayBeNew() bool {
 	sv := f.service
 	return f.searchedAt < min(f.started, sv.Now.MonoAt(sv.Epochs.Deadline(f.key.epoch)))+placedWithin
@@ -302,7 +302,7 @@ func (f *fetch) search() {
 	for _, s := range f.sites {
 		var w *walk
 		w = &walk{
-			target: s.point, want: max(s.holders, 1) + widerBy, about: f.key, temper: mood, until: sv.Now.Mono + patience,
+			target: s.point, want: max(s.replicas, 1) + widerBy, about: f.key, temper: mood, until: sv.Now.Mono + patience,
 			stopped: func() bool { return f.finished },
 			missed: func() {
 				f.proxies.failed++
@@ -313,7 +313,7 @@ func (f *fetch) search() {
 					f.proxies.replied++
 				}
 				if c.holds {
-					f.holders, f.found = append(f.holders, c.Peer), true
+					f.replicas, f.found = append(f.replicas, c.Peer), true
 					f.advance()
 				}
 			},
@@ -330,7 +330,7 @@ func (f *fetch) search() {
 			},
 		}
 		f.proxies.walks = append(f.proxies.walks, w)
-		// To try a region again for each record would use up the allowance, and then the ways that work would seem silent too.
+		// To try a region again for each record would exhaust the datagram rate limit, and then the ways that work would seem silent too.
 		if f.expectsProxies() && sv.isOutOfReach(s.point.Region) && (len(f.proxies.tried) > 0 || f.proxies.rounds == 0) {
 			sv.After(0, func() { w.done(nil) })
 		} else {
@@ -345,12 +345,12 @@ func (f *fetch) search() {
 }
 
 func (f *fetch) copyFromNext() {
-	from := f.holders[0]
-	f.holders = f.holders[1:]
+	from := f.replicas[0]
+	f.replicas = f.replicas[1:]
 	f.read(from, func() {
-		// The holder gets a second try, since the fault may have been that of a node it referred to.
+		// The replica gets a second try, since the fault may have been that of a node it referred to.
 		if f.referrals > 0 {
-			f.holders, f.referrals = append(f.holders, from), 0
+			f.replicas, f.referrals = append(f.replicas, from), 0
 		}
 	}).start()
 }

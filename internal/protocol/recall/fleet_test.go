@@ -192,19 +192,19 @@ func (w *world) roots(epoch int64) []int {
 	return slices.DeleteFunc(aim.CastOf(w.s, epoch).Best(20), func(m int) bool { return !w.Running(m) })
 }
 
-// holders returns the best node of each region by an epoch's draw, best first.
-func (w *world) holders(epoch int64) []int {
+// replicas returns the best node of each region by an epoch's draw, best first.
+func (w *world) replicas(epoch int64) []int {
 	id := func(i int) ident.ID { return ident.Of(w.s.Regions[w.s.Nodes[i].Region], w.s.Nodes[i].Name) }
 	members, draw := w.members(), lot.Draw{Epoch: w.Base() + epoch}
 	place := func(i int) lot.Place { return draw.PlaceOf(id(i).Region, len(members[w.s.Nodes[i].Region])) }
 	distance := func(i int) uint64 { return id(i).Node ^ draw.Point(id(i).Region) }
 	order := func(a, b int) int { return cmp.Or(place(a).Compare(place(b)), cmp.Compare(distance(a), distance(b))) }
-	var holders []int
+	var replicas []int
 	for _, region := range w.regionsBySize() {
-		holders = append(holders, slices.MinFunc(region, order))
+		replicas = append(replicas, slices.MinFunc(region, order))
 	}
-	slices.SortFunc(holders, order)
-	return holders
+	slices.SortFunc(replicas, order)
+	return replicas
 }
 
 // killAndRead kills some nodes, and has one that is far down the draw read an epoch's breakdown.
@@ -215,7 +215,7 @@ func (w *world) killAndRead(epoch int64, machines ...int) map[int64]error {
 			w.Kill(m)
 		}
 	}
-	others := w.holders(epoch)[8:]
+	others := w.replicas(epoch)[8:]
 	return w.breakdowns(others[slices.IndexFunc(others, w.Running)], epoch)
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // A node that stops has as a rule under two seconds, in which many others may be stopping too. So it does not look for
-// a record's holders. It gives the record to a neighbour, which does that at leisure or passes it on in turn.
+// a record's replicas. It gives the record to a neighbour, which does that at leisure or passes it on in turn.
 
 // A record is offered to at most successorsAtHome nodes of the region, and then to the nearest abroad.
 const successorsAtHome = 8
@@ -28,11 +28,11 @@ const offersAgain = 8
 // A hand-over that lasts partnersAskedAfter may have to be cut short, so it learns which records can be left behind.
 const partnersAskedAfter = 1500 * time.Millisecond
 
-// isBulky reports whether a record is a stripe's regions, which are seldom read, and too large to copy at a moment's notice.
-func (r *record) isBulky() bool { return r.finalTier() == stripeRegions && r.size() > calmPageSize }
+// isBulky reports whether a record is a shard's regions, which are seldom read, and too large to copy at a moment's notice.
+func (r *record) isBulky() bool { return r.finalTier() == shardRegions && r.size() > calmPageSize }
 
-// isLong reports whether a record is a stripe's figures, of a size that takes a busy host seconds to copy.
-func (r *record) isLong() bool { return r.tier == stripeFigures && r.size() > calmPageSize }
+// isLong reports whether a record is a shard's figures, of a size that takes a busy host seconds to copy.
+func (r *record) isLong() bool { return r.tier == shardFigures && r.size() > calmPageSize }
 
 // handOverRecords gives away every held record, the newest first.
 // Bulky ones go last. Those that no other node has go two at a time, or none might arrive in time.
@@ -65,7 +65,7 @@ func (sv *Service) handOverRecords() {
 	sv.After(partnersAskedAfter, sv.askPartners)
 }
 
-// askPartners finds out which other holders of the unplaced records stay. One that stops later asks in its turn.
+// askPartners finds out which other replicas of the unplaced records stay. One that stops later asks in its turn.
 func (sv *Service) askPartners() {
 	asked := map[*partner]bool{}
 	for _, r := range sv.succession.held {
@@ -84,7 +84,7 @@ func (sv *Service) askPartners() {
 // handOver offers a record to one successor after another, until one has it. One that is overdue may yet take it.
 func (sv *Service) handOver(r *record, done func()) {
 	sv.renewSites(r)
-	b := &bequest{service: sv, record: r, body: r.offer(leaving)}
+	b := &handOver{service: sv, record: r, body: r.offer(leaving)}
 	sv.succession.unplaced = append(sv.succession.unplaced, b)
 	sv.handOvers.Run(func(release func()) {
 		b.untried = sv.succession.inOrder(sv.successors(r))
@@ -93,19 +93,19 @@ func (sv *Service) handOver(r *record, done func()) {
 			release()
 		})
 		sv.After(0, b.next)
-		if r.rooted && r.tier == stripeFigures {
-			b.askHolders()
+		if r.rooted && r.tier == shardFigures {
+			b.askReplicas()
 		}
 	})
 }
 
-// askHolders ends the bequest of a root's layers if a holder has them. Holders fetch those by themselves, so as a rule one does.
-func (b *bequest) askHolders() {
+// askReplicas ends the hand-over of a root's layers if a replica has them. Replicas fetch those by themselves, so as a rule one does.
+func (b *handOver) askReplicas() {
 	for _, s := range b.record.sites {
 		w := b.service.walkTo(s, b.record)
 		w.stopped = func() bool { return b.taken }
-		w.done = func(holders []*candidate) {
-			if slices.ContainsFunc(holders, func(c *candidate) bool { return c.holds && !c.retiring }) {
+		w.done = func(replicas []*candidate) {
+			if slices.ContainsFunc(replicas, func(c *candidate) bool { return c.holds && !c.retiring }) {
 				b.take()
 				b.withdraw()
 				b.finish()
@@ -116,7 +116,7 @@ func (b *bequest) askHolders() {
 }
 
 // withdraw ends the offers that are open, and their pages, which would slow those of the other records.
-func (b *bequest) withdraw() {
+func (b *handOver) withdraw() {
 	sv := b.service
 	for len(b.open) > 0 && slices.Contains(sv.calls.open, b.open[0]) {
 		sv.endCall(slices.Index(sv.calls.open, b.open[0]), noReply())
@@ -129,9 +129,9 @@ func (s *succession) cancelPages(to ident.ID) {
 	}
 }
 
-// isBequeathing reports whether a record is on its way to a successor.
-func (s *succession) isBequeathing(y key) bool {
-	return slices.ContainsFunc(s.unplaced, func(b *bequest) bool { return b.record.key == y })
+// isHandingOver reports whether a record is on its way to a successor.
+func (s *succession) isHandingOver(y key) bool {
+	return slices.ContainsFunc(s.unplaced, func(b *handOver) bool { return b.record.key == y })
 }
 
 func (s *succession) notePage(to ident.ID, page *link.Transfer) {
@@ -141,20 +141,20 @@ func (s *succession) notePage(to ident.ID, page *link.Transfer) {
 	s.pages[to] = append(s.pages[to], page)
 }
 
-func (b *bequest) take() {
+func (b *handOver) take() {
 	s := &b.service.succession
 	b.taken = true
 	s.held = slices.DeleteFunc(s.held, func(r *record) bool { return r == b.record })
-	s.unplaced = slices.DeleteFunc(s.unplaced, func(o *bequest) bool { return o == b })
+	s.unplaced = slices.DeleteFunc(s.unplaced, func(o *handOver) bool { return o == b })
 }
 
 // succession is the state of a stopping node's records.
 type succession struct {
 	// held are those that no successor has. The unplaced are on their way.
 	held     []*record
-	unplaced []*bequest
-	// stayers are peers that are known not to be stopping, and goers those that have said that they are.
-	stayers, goers []link.Peer
+	unplaced []*handOver
+	// stayingPeers are peers that are known not to be stopping, and goers those that have said that they are.
+	stayingPeers, goers []link.Peer
 	// overdue are the offers that have had no acknowledgement in time.
 	overdue []*call
 	// pages are the long ones that each successor has been sent.
@@ -168,20 +168,20 @@ func (s *succession) inOrder(peers []link.Peer) []link.Peer {
 		switch {
 		case slices.Contains(s.goers, p):
 			return 1
-		case len(s.goers) > len(s.stayers) && slices.Contains(s.stayers, p):
+		case len(s.goers) > len(s.stayingPeers) && slices.Contains(s.stayingPeers, p):
 			return -1
 		}
 		return 0
 	}
 	slices.SortStableFunc(peers, func(a, b link.Peer) int { return cmp.Compare(rank(a), rank(b)) })
 	if len(peers) > 0 && slices.ContainsFunc(s.overdue, func(c *call) bool { return c.to == peers[0] && !c.transfer.Acked() }) {
-		return slices.Concat(s.stayers, peers[1:], peers[:1])
+		return slices.Concat(s.stayingPeers, peers[1:], peers[:1])
 	}
 	return peers
 }
 
-// bequest is a record on its way to a successor.
-type bequest struct {
+// handOver is a record on its way to a successor.
+type handOver struct {
 	service        *Service
 	record         *record
 	body           []byte
@@ -199,10 +199,10 @@ type bequest struct {
 }
 
 // next makes the next offer. Once the best successor has failed, those that are known to stay come first.
-func (b *bequest) next() {
+func (b *handOver) next() {
 	peers := b.untried
 	if len(b.tried) > 0 || len(peers) == 0 {
-		peers = slices.Concat(b.service.succession.stayers, peers)
+		peers = slices.Concat(b.service.succession.stayingPeers, peers)
 	}
 	mayTake := func(p link.Peer) bool {
 		return !slices.Contains(b.tried, p) && !slices.Contains(b.service.succession.goers, p)
@@ -224,13 +224,13 @@ func (b *bequest) next() {
 }
 
 // wouldQueueAt reports whether a record is long figures, and a peer is copying others. On busy hosts the successor's CPU sets the pace.
-func (b *bequest) wouldQueueAt(p link.Peer) bool {
-	return b.record.isLong() && slices.ContainsFunc(b.service.succession.unplaced, func(o *bequest) bool {
+func (b *handOver) wouldQueueAt(p link.Peer) bool {
+	return b.record.isLong() && slices.ContainsFunc(b.service.succession.unplaced, func(o *handOver) bool {
 		return slices.ContainsFunc(o.open, func(c *call) bool { return c.to == p }) && o.record.isLong()
 	})
 }
 
-func (b *bequest) offer(to link.Peer) {
+func (b *handOver) offer(to link.Peer) {
 	sv, replace := b.service, sync.OnceFunc(b.next)
 	c := &call{op: opOffer, to: to, temper: patient, until: sv.Now.Mono + copyingFor}
 	passOver := func() {
@@ -260,7 +260,7 @@ func (b *bequest) offer(to link.Peer) {
 }
 
 // hedge tries another successor, unless this one has the offer and is still heard. A second copy would only slow the first.
-func (b *bequest) hedge(c *call, replace func()) {
+func (b *handOver) hedge(c *call, replace func()) {
 	sv := b.service
 	if len(b.open) == 1 && b.open[0] == c && c.transfer.Acked() && sv.Now.Mono < b.heardAt+copyingGap {
 		sv.After(copyingGap, func() { b.hedge(c, replace) })
@@ -279,7 +279,7 @@ func (sv *Service) heardSuccessor(from link.Peer) {
 }
 
 // giveAnotherChance forgets that a peer has declined, as a new process does until it has joined.
-func (b *bequest) giveAnotherChance(peer link.Peer) {
+func (b *handOver) giveAnotherChance(peer link.Peer) {
 	if !slices.ContainsFunc(b.open, func(c *call) bool { return c.to == peer }) {
 		b.tried = slices.DeleteFunc(b.tried, func(p link.Peer) bool { return p == peer })
 	}
@@ -305,7 +305,7 @@ func (sv *Service) Gone(peer link.Peer) {
 
 // Stays names a peer that is not stopping. It is offered the records that have found no successor.
 func (sv *Service) Stays(peer link.Peer) {
-	sv.succession.stayers = append(sv.succession.stayers, peer)
+	sv.succession.stayingPeers = append(sv.succession.stayingPeers, peer)
 	sv.succession.goers = slices.DeleteFunc(sv.succession.goers, func(p link.Peer) bool { return p == peer })
 	for _, b := range slices.Clone(sv.succession.unplaced) {
 		b.giveAnotherChance(peer)
@@ -324,7 +324,7 @@ func (sv *Service) Stays(peer link.Peer) {
 // Unplaced returns how many records a stopping node has yet to give away.
 func (sv *Service) Unplaced() int { return len(sv.succession.unplaced) }
 
-// HasLastCopy reports whether any of them has no other holder that is known to stay. It leaves out heavy regions, which take a strained node five seconds each.
+// HasLastCopy reports whether any of them has no other replica that is known to stay. It leaves out heavy regions, which take a strained node five seconds each.
 func (sv *Service) HasLastCopy() bool {
 	stays := func(id ident.ID) bool { p := sv.placing.partners[id]; return p != nil && p.stays }
 	return slices.ContainsFunc(sv.succession.held, func(r *record) bool {
@@ -335,24 +335,24 @@ func (sv *Service) HasLastCopy() bool {
 // IsCopying reports whether a peer has got the offer of such a record, and has yet to say whether it has it.
 func (sv *Service) IsCopying(peer ident.ID) bool {
 	copying := func(c *call) bool { return c.to.ID == peer && c.transfer.Acked() }
-	return slices.ContainsFunc(sv.succession.unplaced, func(b *bequest) bool { return slices.ContainsFunc(b.open, copying) })
+	return slices.ContainsFunc(sv.succession.unplaced, func(b *handOver) bool { return slices.ContainsFunc(b.open, copying) })
 }
 
 // successors returns the contacts that a search for a record would find first, and then any that are near.
-// For a bulky one the other holders come before those, since one that stays need not copy it. So do the readers of long figures.
+// For a bulky one the other replicas come before those, since one that stays need not copy it. So do the readers of long figures.
 func (sv *Service) successors(r *record) []link.Peer {
-	var holders []link.Peer
+	var replicas []link.Peer
 	if r.isLong() {
-		holders = atMost(slices.DeleteFunc(sv.LayerReaders(r.epoch, r.lane), func(p link.Peer) bool { return !p.Reachable() }), readersTried)
+		replicas = atMost(slices.DeleteFunc(sv.LayerReaders(r.epoch, r.lane), func(p link.Peer) bool { return !p.Reachable() }), readersTried)
 	}
 	for _, id := range r.partners {
 		if p := sv.placing.partners[id]; p != nil && p.misses == 0 && r.isBulky() {
-			holders = append(holders, p.Peer)
+			replicas = append(replicas, p.Peer)
 		}
 	}
 	point := r.pointIn(sv.Self.ID.Region)
 	home := sv.Contacts.Nearest(sv.Self.ID.Prefix(ident.RegionDepth), point, successorsAtHome)
-	return slices.Concat(holders, contactPeers(home), atMost(sv.nearestAbroad(), successorsAtHome))
+	return slices.Concat(replicas, contactPeers(home), atMost(sv.nearestAbroad(), successorsAtHome))
 }
 
 // nearestAbroad returns the live contacts in other regions, the quickest to answer first.
@@ -366,13 +366,13 @@ func (sv *Service) nearestAbroad() (peers []link.Peer) {
 	return peers
 }
 
-// succeed takes the place of a node that is stopping. Its next process is often back before the holders are looked for.
+// succeed takes the place of a node that is stopping. Its next process is often back before the replicas are looked for.
 // One of those can be found already, so while it is strained it leaves the next copy to placeAgain.
 func (sv *Service) succeed(r *record, leaver ident.ID) {
 	r.inherited = true
-	wasHolder := slices.Contains(r.partners, leaver)
+	wasReplica := slices.Contains(r.partners, leaver)
 	r.partners = slices.DeleteFunc(r.partners, func(id ident.ID) bool { return id == leaver })
-	if !wasHolder || !sv.Link.Strained() {
+	if !wasReplica || !sv.Link.Strained() {
 		sv.placeSoon(r)
 	}
 }

@@ -18,7 +18,7 @@ const (
 	maxPulls = 512
 )
 
-// placing is the work of getting records to their holders.
+// placing is the work of getting records to their replicas.
 type placing struct {
 	Queue
 	partners map[ident.ID]*partner
@@ -27,7 +27,7 @@ type placing struct {
 	calmAt time.Duration
 }
 
-// placeSoon places a record unless a revision overtakes it first, or the other holders have sought this one.
+// placeSoon places a record unless a revision overtakes it first, or the other replicas have sought this one.
 func (sv *Service) placeSoon(r *record) {
 	sv.later(r, min(placeAfter+sv.jitter(placeAfter, r.epoch), sv.Epochs.Length/2), func() {
 		if r.lacksPartners() {
@@ -39,7 +39,7 @@ func (sv *Service) placeSoon(r *record) {
 // later has a record seen to after a time, if it is then still current. A node that is stopping hands it over instead.
 func (sv *Service) later(r *record, wait time.Duration, do func()) {
 	if sv.retiring {
-		if !sv.succession.isBequeathing(r.key) {
+		if !sv.succession.isHandingOver(r.key) {
 			sv.handOver(r, func() {})
 		}
 		return
@@ -58,7 +58,7 @@ func (sv *Service) renewSites(r *record) {
 	}
 }
 
-// place sees to it that a record's holders have it. A site that fails is replaced by the next.
+// place sees to it that a record's replicas have it. A site that fails is replaced by the next.
 func (sv *Service) place(r *record) {
 	sv.renewSites(r)
 	r.placePause = max(2*r.placePause, checkEvery)
@@ -87,12 +87,12 @@ func (sv *Service) place(r *record) {
 	})
 }
 
-// walkTo returns a walk to a record's holders at a site.
+// walkTo returns a walk to a record's replicas at a site.
 func (sv *Service) walkTo(s site, r *record) *walk {
-	return &walk{target: s.point, want: max(s.holders, 1), about: r.key, until: sv.Now.Mono + 2*patience}
+	return &walk{target: s.point, want: max(s.replicas, 1), about: r.key, until: sv.Now.Mono + 2*patience}
 }
 
-// placeAt offers a record to the holders at a site, and reports whether any takes it.
+// placeAt offers a record to the replicas at a site, and reports whether any takes it.
 func (sv *Service) placeAt(r *record, s site, done func(ok bool)) {
 	w := sv.walkTo(s, r)
 	w.done = func(nearest []*candidate) {
@@ -118,19 +118,19 @@ func (sv *Service) placeAt(r *record, s site, done func(ok bool)) {
 type purpose uint8
 
 const (
-	// sharing is between holders, who become partners.
+	// sharing is between replicas, who become partners.
 	sharing purpose = iota
 	// repairing is sharing that nobody waits for. It comes in bulk, so it is copied calmly and answered at once.
 	repairing
 	// mirroring is from a root to its courier.
 	mirroring
-	// seeding is from a courier or a root to one holder, which shares the record with the others.
+	// seeding is from a courier or a root to one replica, which shares the record with the others.
 	seeding
 	// leaving is from a node that is stopping to one that takes its place.
 	leaving
 )
 
-// purposeOf returns that of an offer to another holder. Nothing is calm if the fleet is small.
+// purposeOf returns that of an offer to another replica. Nothing is calm if the fleet is small.
 func (sv *Service) purposeOf(r *record) purpose {
 	if sv.Now.Wall > sv.Epochs.Deadline(r.epoch+1) && sv.Roster.Fleet() > smallFleet {
 		return repairing
@@ -251,7 +251,7 @@ func (sv *Service) pull(p *pull, sites []site, offer int) {
 		taken := pieces != nil && !sv.retiring
 		if taken && p.key.lane != engine.Headline && c.collected != nil {
 			if r := sv.hold(p.key, pieces, sites); r.tier == pending && len(r.pieces) == len(pieces) {
-				r.sources = c.sources() // for the next holder
+				r.sources = c.sources() // for the next replica
 			}
 		}
 		for _, o := range p.offers {

@@ -104,8 +104,8 @@ func (p *proxies) isWorthAnotherRound() bool {
 	return len(p.tried) == 0 && p.rounds < firstRounds && len(p.silent()) > 0
 }
 
-// missesHolder reports whether even a patient search has not heard from some node in a holder's place.
-func (f *fetch) missesHolder() bool { return f.unheard && f.searches > 1 }
+// missesReplica reports whether even a patient search has not heard from some node in a replica's place.
+func (f *fetch) missesReplica() bool { return f.unheard && f.searches > 1 }
 
 // expectsProxies reports whether there is a sign that some regions are out of reach.
 func (f *fetch) expectsProxies() bool {
@@ -122,14 +122,14 @@ func (f *fetch) askProxies() {
 	if p.open > 0 {
 		rounds-- // The last is kept for when all have failed.
 	}
-	if p.rounds >= rounds || len(silent) == 0 && !f.missesHolder() || f.found || f.finished || sv.Link.Starved() || sv.backlogged() || sv.Now.Mono >= f.started+proxiesFor {
+	if p.rounds >= rounds || len(silent) == 0 && !f.missesReplica() || f.found || f.finished || sv.Link.Starved() || sv.backlogged() || sv.Now.Mono >= f.started+proxiesFor {
 		return
 	}
 	ways := sv.waysAbroad()
 	promising := slices.DeleteFunc(slices.Clone(ways), func(p link.Peer) bool {
 		return sv.isOutOfReach(p.ID.Region) || slices.Contains(silent, p.ID.Region) && sv.reachOf(p.ID.Region).heardAt < f.searchedAt
 	})
-	if len(promising) > 0 { // Otherwise it is more likely this node that has been short of allowance.
+	if len(promising) > 0 { // Otherwise it is more likely that this node's datagram rate limit has held it back.
 		ways = promising
 	}
 	var chosen []link.Peer
@@ -177,7 +177,7 @@ func (f *fetch) askProxy(peer link.Peer, tried []uint32) {
 	sv.call(&call{op: opFetch, to: peer, temper: patient, until: f.started + proxiesFor, ackBy: sv.Now.Mono + sv.silence(peer), done: func(r reply) {
 		p.open--
 		if r.ok() {
-			f.holders, f.found, sv.proxiedUntil = append(f.holders, peer), true, sv.Now.Mono+proxiedFor
+			f.replicas, f.found, sv.proxiedUntil = append(f.replicas, peer), true, sv.Now.Mono+proxiedFor
 		}
 		f.advance()
 	}}, body)

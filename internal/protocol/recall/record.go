@@ -38,7 +38,7 @@ type Form uint8
 const (
 	// Regions are the shares of a lane's total, in order of region. A region may have several. An abridged total's listings come first.
 	Regions Form = iota
-	// Layers are a stripe's first total, followed by its revisions.
+	// Layers are a shard's first total, followed by its revisions.
 	Layers
 	// Zone is the shares that an engine.ZoneRef among a headline's Regions stands for. Its version is that one's fingerprint.
 	Zone
@@ -46,7 +46,7 @@ const (
 
 // Query names a record.
 type Query struct {
-	// Total is the headline of the record's epoch. It tells where the holders are.
+	// Total is the headline of the record's epoch. It tells where the replicas are.
 	Total *total.Total
 	Lane  engine.Lane
 	Form  Form
@@ -56,7 +56,7 @@ type Query struct {
 	Names []string
 	// Labels, if there are any, allow the series of a large record that differ only in others to be added up.
 	Labels []string
-	// Slow, if not nil, is called if the nearest holder does not have the record ready, for a caller who has another way.
+	// Slow, if not nil, is called if the nearest replica does not have the record ready, for a caller who has another way.
 	Slow func()
 	// carrier is the node that had a zone's record first, if that is known.
 	carrier link.Peer
@@ -115,16 +115,16 @@ func readNames(r *wire.Reader) []string {
 func (y key) finalTier() tier {
 	switch {
 	case y.form == Layers:
-		return stripeFigures
+		return shardFigures
 	case y.lane != engine.Headline:
-		return stripeRegions
+		return shardRegions
 	}
 	return headlineRegions
 }
 
-// copies is how many nodes hold the record. A stripe's regions are large, so fewer do.
+// copies is how many nodes hold the record. A shard's regions are large, so fewer do.
 func (y key) copies() int {
-	if y.finalTier() == stripeRegions {
+	if y.finalTier() == shardRegions {
 		return 2
 	}
 	return 3
@@ -163,17 +163,17 @@ type record struct {
 	key
 	pieces [][]byte
 	tier   tier
-	// sites are where its holders belong, once that is known.
+	// sites are where its replicas belong, once that is known.
 	sites []site
 	// sources are the peers that gave a root each piece, and that have it until the deadline.
 	sources []link.Peer
 	// rooted is set if this node has it as the lane's root, deputy or courier.
 	rooted bool
-	// relieved is set once a headline's root or deputy has seen a holder have it. The rest is up to the courier.
+	// relieved is set once a headline's root or deputy has seen a replica have it. The rest is up to the courier.
 	relieved bool
 	// inherited is set if a node that was stopping has left it here.
 	inherited bool
-	// partners are the holders that this node has offered the record to or taken an offer from.
+	// partners are the replicas that this node has offered the record to or taken an offer from.
 	partners []ident.ID
 	// While it lacks partners it is placed again at placeAt, which is placePause after the last try.
 	placeAt, placePause time.Duration

@@ -12,7 +12,7 @@ import (
 const (
 	// maxPartners bounds a record's partners.
 	maxPartners = 6
-	// A holder that has crashed is offered a record again if its size times its age in epochs
+	// A replica that has crashed is offered a record again if its size times its age in epochs
 	// is at most repairBytes for each thousand nodes of the fleet, or if windows need it.
 	repairBytes = 256 << 10
 	// The partners of such records are pinged every checkEvery, and replaced if they miss lostAfter pings.
@@ -22,7 +22,7 @@ const (
 	maxReplaced = 16
 )
 
-// partner is the process of another holder, as last seen.
+// partner is the process of another replica, as last seen.
 type partner struct {
 	link.Peer
 	boot                uint32
@@ -119,7 +119,7 @@ func (sv *Service) checkPartners() {
 	}
 }
 
-// replace finds another holder for what a partner that is gone held.
+// replace finds another replica for what a partner that is gone held.
 func (sv *Service) replace(id ident.ID) {
 	for _, r := range slices.Backward(sv.store.sorted()) {
 		if at := slices.Index(r.partners, id); at >= 0 && sv.repairable(r) {
@@ -129,8 +129,8 @@ func (sv *Service) replace(id ident.ID) {
 	}
 }
 
-// placeAgain looks for the holders that records lack, the newest first. A try may have failed, and a
-// holder that knows only some of the others cannot see to it that the rest are replaced.
+// placeAgain looks for the replicas that records lack, the newest first. A try may have failed, and a
+// replica that knows only some of the others cannot see to it that the rest are replaced.
 func (sv *Service) placeAgain() {
 	left := maxReplaced
 	for _, r := range slices.Backward(sv.store.sorted()) {

@@ -10,9 +10,9 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// This file takes a lane's regions from its root to their holders. The root and its deputy are the busiest nodes,
+// This file takes a lane's regions from its root to their replicas. The root and its deputy are the busiest nodes,
 // and stay so for many epochs. So the root has a neighbour, the courier, collect the shares from the children that
-// brought them (collect.go). The courier gives one copy to one holder, which gives it to the rest.
+// brought them (collect.go). The courier gives one copy to one replica, which gives it to the rest.
 
 // The courier is so many places behind the root in the lot. It carries little, and a search around the root finds it.
 const courierRank = 3
@@ -20,7 +20,7 @@ const courierRank = 3
 // A record of over mostForCourier pieces has none, since to copy it at once would hold up the total.
 const mostForCourier = 1024
 
-// In case the courier fails, a headline's root and deputy also turn to a holder, after backstop times as long.
+// In case the courier fails, a headline's root and deputy also turn to a replica, after backstop times as long.
 const backstop = 3
 
 // courier is the peer that took the last of an epoch's regions from this node.
@@ -106,11 +106,11 @@ func (sv *Service) Revised(onto *total.Total, fingerprint uint64, added [][]byte
 	sv.After(0, try)
 }
 
-// heavyRegions is the bytes of regions that would hold up a stripe's layers.
+// heavyRegions is the bytes of regions that would hold up a shard's layers.
 const heavyRegions = 256 << 10
 
-// seed offers a record to its holders in turn, and calls taken once one of them has it. For two fifths of an epoch a strained root
-// keeps a stripe's heavy regions, where reads also look: they are far larger than the layers that its readers are waiting for.
+// seed offers a record to its replicas in turn, and calls taken once one of them has it. For two fifths of an epoch a strained root
+// keeps a shard's heavy regions, where reads also look: they are far larger than the layers that its readers are waiting for.
 func (sv *Service) seed(r *record, taken func()) {
 	sv.renewSites(r)
 	sv.seedAt(r, r.sites, taken)
@@ -125,8 +125,8 @@ func (sv *Service) seedAt(r *record, sites []site, taken func()) {
 		return
 	}
 	w := sv.walkTo(sites[0], r)
-	w.done = func(holders []*candidate) {
-		others := slices.DeleteFunc(peersOf(holders), func(p link.Peer) bool { return p == sv.Self })
+	w.done = func(replicas []*candidate) {
+		others := slices.DeleteFunc(peersOf(replicas), func(p link.Peer) bool { return p == sv.Self })
 		sv.offerInTurn(r, others, seeding, func(ok bool) {
 			if ok {
 				taken()
@@ -153,14 +153,14 @@ func (sv *Service) offerInTurn(r *record, peers []link.Peer, why purpose, done f
 	})
 }
 
-// Entrust sees to it that the holders have the layers of a stripe whose root this node is, without becoming one of them.
+// Entrust sees to it that the replicas have the layers of a shard whose root this node is, without becoming one of them.
 func (sv *Service) Entrust(q Query, layers [][]byte) {
 	r := sv.hold(q.key(), layers, sv.sitesOf(q.Total, q.key()))
 	r.rooted = true
 	sv.later(r, min(placeAfter, sv.Epochs.Length/4), func() { sv.release(r) })
 }
 
-// release makes sure at the deadline that the holders have a root's record. Unless it is one of them, it then keeps it only as a reader would.
+// release makes sure at the deadline that the replicas have a root's record. Unless it is one of them, it then keeps it only as a reader would.
 func (sv *Service) release(r *record) {
 	letGo := func() {
 		if sv.current(r) && r.rooted && len(r.partners) == 0 {

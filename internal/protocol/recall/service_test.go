@@ -170,7 +170,7 @@ func TestOldSingleEpochsGiveWayOnlyWhereTheyAreMany(t *testing.T) {
 		var s store
 		pieces := [][]byte{make([]byte, c.size)}
 		for epoch := range int64(100) {
-			s.put(&record{key: key{epoch: epoch, form: Layers}, tier: stripeFigures, pieces: pieces})
+			s.put(&record{key: key{epoch: epoch, form: Layers}, tier: shardFigures, pieces: pieces})
 		}
 		s.shedSingles(50)
 		if len(s.records) != int(100-c.oldest) || s.records[key{epoch: c.oldest, form: Layers}] == nil {
@@ -198,7 +198,7 @@ func TestAnArchivedTotalNeverChanges(t *testing.T) {
 	a.Add(Entry{Total: &heavier, Covers: []Cover{{3, 1}, {3, 1}}})
 	a.Add(Entry{Total: first, Covers: []Cover{{1, 8}, {2, 9}}})
 	if e, _ := a.Get(sampleEpoch); e.Total != first || !slices.Equal(e.Covers, []Cover{{2, 7}, {2, 9}}) {
-		t.Errorf("the entry counts %d, and its stripes %v", e.Counted, e.Covers)
+		t.Errorf("the entry counts %d, and its shards %v", e.Counted, e.Covers)
 	}
 }
 
@@ -254,11 +254,11 @@ func FuzzMessages(f *testing.F) {
 	})
 }
 
-func TestAStrainedRootKeepsAStripesHeavyRegions(t *testing.T) {
+func TestAStrainedRootKeepsAShardsHeavyRegions(t *testing.T) {
 	for _, late := range []time.Duration{0, 100 * time.Millisecond} {
 		for _, padding := range []int{0, heavyRegions} {
 			g, s := newRig(), newSample(t, sampleEpoch, 1)
-			sv, y := g.service, key{epoch: sampleEpoch, lane: engine.Stripe(0, 1), version: s.version}
+			sv, y := g.service, key{epoch: sampleEpoch, lane: engine.SeriesShard(0, 1), version: s.version}
 			g.now.Wall = sv.Epochs.Close(sampleEpoch) + 3*time.Second
 			for range 2 {
 				sv.Link.CallBy(g.now.Mono)
@@ -268,10 +268,10 @@ func TestAStrainedRootKeepsAStripesHeavyRegions(t *testing.T) {
 			sv.seed(sv.hold(y, append(s.pieces, make([]byte, padding)), sv.sitesOf(s.total, y)), func() {})
 			g.step(0)
 			if sought := sv.calls.lastID > before; sought != (late == 0 || padding == 0) {
-				t.Errorf("with timers %v late and %d more bytes, it looks for holders: %v", late, padding, sought)
+				t.Errorf("with timers %v late and %d more bytes, it looks for replicas: %v", late, padding, sought)
 			}
 			if g.step(time.Second); sv.calls.lastID == before {
-				t.Errorf("with timers %v late and %d more bytes, it never looks for holders", late, padding)
+				t.Errorf("with timers %v late and %d more bytes, it never looks for replicas", late, padding)
 			}
 		}
 	}

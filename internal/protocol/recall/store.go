@@ -16,20 +16,20 @@ const (
 	// pending is the breakdowns of epochs in flight. Their versions share most pieces, and end with the epoch.
 	pending tier = iota
 	headlineRegions
-	stripeRegions
-	stripeFigures
+	shardRegions
+	shardFigures
 	// cached is what has been fetched for this node's own users, or cut down for others.
 	cached
 	tiers
 )
 
 // budgets bound each tier's bytes. The oldest records go first, and the newest stays whatever its size.
-var budgets = [tiers]int{pending: 1 << 30, headlineRegions: 8 << 20, stripeRegions: 3 << 20, stripeFigures: 10 << 20, cached: 6 << 20}
+var budgets = [tiers]int{pending: 1 << 30, headlineRegions: 8 << 20, shardRegions: 3 << 20, shardFigures: 10 << 20, cached: 6 << 20}
 
 const (
-	// SinglesFor is how long a stripe's single epochs are looked after. The settled view has them for longer, by the minute.
+	// SinglesFor is how long a shard's single epochs are looked after. The settled view has them for longer, by the minute.
 	SinglesFor = 10 * time.Minute
-	// They stay for singlesGrace epochs more, and after that only with a node that holds under singlesRoom of stripes, as those of large fleets do.
+	// They stay for singlesGrace epochs more, and after that only with a node that holds under singlesRoom of shards, as those of large fleets do.
 	singlesGrace = 12
 	singlesRoom  = 3 << 20
 	// cacheFor outlasts the interval of a slow scraper.
@@ -74,13 +74,13 @@ func (s *store) remove(r *record) {
 	delete(s.records, r.key)
 }
 
-// shedSingles drops stripes' single epochs from before a given one, the oldest first, while their tier has over singlesRoom.
+// shedSingles drops shards' single epochs from before a given one, the oldest first, while their tier has over singlesRoom.
 func (s *store) shedSingles(before int64) {
-	if s.used[stripeFigures] <= singlesRoom {
+	if s.used[shardFigures] <= singlesRoom {
 		return
 	}
 	for _, r := range s.sorted() {
-		if r.tier == stripeFigures && r.epoch < before && s.used[stripeFigures] > singlesRoom {
+		if r.tier == shardFigures && r.epoch < before && s.used[shardFigures] > singlesRoom {
 			s.remove(r)
 		}
 	}
@@ -122,7 +122,7 @@ func (sv *Service) lookUp(y key) *record {
 	return r
 }
 
-// layersOf returns a stripe's layers from the node's own reads, or from a record of a later version, or nil.
+// layersOf returns a shard's layers from the node's own reads, or from a record of a later version, or nil.
 // A node that was cut off between two revisions ends on the first of those.
 func (sv *Service) layersOf(y key) *record {
 	versions := [][][]byte{sv.Layers(y.epoch, y.lane)}
@@ -134,14 +134,14 @@ func (sv *Service) layersOf(y key) *record {
 	for _, layers := range versions {
 		for n := range layers {
 			if y.matches(layers[:n+1]) {
-				return &record{key: y, pieces: layers[:n+1], tier: stripeFigures}
+				return &record{key: y, pieces: layers[:n+1], tier: shardFigures}
 			}
 		}
 	}
 	return nil
 }
 
-// Keep holds a stripe's layers, and sees to it that the other holders have it.
+// Keep holds a shard's layers, and sees to it that the other replicas have it.
 func (sv *Service) Keep(q Query, pieces [][]byte) {
 	sv.placeSoon(sv.hold(q.key(), pieces, sv.sitesOf(q.Total, q.key())))
 }

@@ -20,7 +20,7 @@ func TestBreakdownOfATotalThatANewRootRevised(t *testing.T) {
 			const epoch = 3
 			w.afterClose(epoch, -time.Second)
 			busy := w.roots(epoch)
-			late := slices.DeleteFunc(w.holders(epoch)[3:], func(m int) bool { return slices.Contains(busy, m) })[0]
+			late := slices.DeleteFunc(w.replicas(epoch)[3:], func(m int) bool { return slices.Contains(busy, m) })[0]
 			w.Pause(late)
 			w.afterClose(epoch, 4*time.Second)
 			for _, root := range w.roots(epoch)[:dead] {

@@ -12,13 +12,13 @@ import (
 // Where a wide fleet's regions were added up by zone, the root's record only refers to their shares. Each zone's are
 // a record of their own, which its carrier mirrors and seeds as a root does. So no node sends or holds all of them.
 //
-// An epoch's zones have their holders in the same regions as its root's record, each at a point of its own. So a region
+// An epoch's zones have their replicas in the same regions as its root's record, each at a point of its own. So a region
 // that is cut off or lost takes no more epochs with it than if there were one record.
 
 // mostZones is about how many records of zones an epoch has at most. A node fetches so many at once.
 const mostZones = 64
 
-// pointIn returns the node hash in a region that a record's holders there are nearest to.
+// pointIn returns the node hash in a region that a record's replicas there are nearest to.
 func (y key) pointIn(region uint32) uint64 {
 	point := drawOf(y).Point(region)
 	if y.form == Zone {

@@ -6,18 +6,18 @@ import (
 	"time"
 )
 
-// The nodes below a parent that has restarted have a whole stripe, and so no reason to speak to it.
+// The nodes below a parent that has restarted have a whole shard, and so no reason to speak to it.
 func TestARecountReachesTheNodesBelowAParentThatHasForgottenThem(t *testing.T) {
 	parents := 0
 	for i := range 20 {
 		f := settled(t, 20, time.Second)
-		root, parent := f.stripeRoot(), f.processes[i]
-		if parent == root || !slices.ContainsFunc(parent.stripe().ties, (*tie).isChild) {
+		root, parent := f.shardRoot(), f.processes[i]
+		if parent == root || !slices.ContainsFunc(parent.shard().ties, (*tie).isChild) {
 			continue
 		}
 		parents++
 		reader := f.processes[slices.IndexFunc(f.processes, func(p *process) bool {
-			return p != parent && p != root && p.stripe().giver.Peer == root.h.Self
+			return p != parent && p != root && p.shard().giver.Peer == root.h.Self
 		})]
 		f.restart(root)
 		f.handOver(root)
@@ -30,11 +30,11 @@ func TestARecountReachesTheNodesBelowAParentThatHasForgottenThem(t *testing.T) {
 		f.wantWhole(secondEpoch)
 	}
 	if parents == 0 {
-		t.Fatal("the stripe has no parent but its root")
+		t.Fatal("the shard has no parent but its root")
 	}
 }
 
-// All links but those of one hub break after the stripe is whole, and then a reader gives it up.
+// All links but those of one hub break after the shard is whole, and then a reader gives it up.
 func TestARecountReachesEverySpokeOfAStar(t *testing.T) {
 	for hub := range 20 {
 		f := settled(t, 20, time.Second)
@@ -45,7 +45,7 @@ func TestARecountReachesEverySpokeOfAStar(t *testing.T) {
 			return []time.Duration{tick}
 		}
 		reader := f.processes[(hub+7)%20]
-		reader.stripe().lose()
+		reader.shard().lose()
 		reader.step()
 		f.until(closeOf(secondEpoch) + 14*time.Second)
 		f.wantSame(secondEpoch)
@@ -53,7 +53,7 @@ func TestARecountReachesEverySpokeOfAStar(t *testing.T) {
 	}
 }
 
-// wantSame demands that all live processes have one stripe.
+// wantSame demands that all live processes have one shard.
 func (f *fleet) wantSame(epoch int64) {
 	f.t.Helper()
 	live := slices.DeleteFunc(slices.Clone(f.processes), func(p *process) bool { return p.dead })

@@ -31,7 +31,7 @@ const (
 
 var (
 	testEpochs = clock.Epochs{Length: epochLength}
-	testLanes  = []engine.Lane{engine.Headline, engine.Stripe(0, 1)}
+	testLanes  = []engine.Lane{engine.Headline, engine.SeriesShard(0, 1)}
 )
 
 // closeOf returns the monotonic time at which an epoch closes.
@@ -56,7 +56,7 @@ type fleet struct {
 	meddle func(m message) error
 	// garbled is set once messages have been damaged, after which figures prove nothing.
 	garbled bool
-	// ballast is how many further counters each node has in its stripe.
+	// ballast is how many further counters each node has in its shard.
 	ballast int
 	layers  map[uint64][]byte
 	// totals are given to every process, since a node takes part only once its floors have caught up.
@@ -190,12 +190,12 @@ func (p *process) followCalendar() {
 func (p *process) beginLanes(epoch int64) {
 	r := engine.Round{Epoch: epoch, Close: closeOf(epoch), Deadline: testEpochs.Deadline(epoch - firstEpoch), Counted: epoch >= p.counted}
 	p.Begin(r)
-	p.BeginStripe(r, testLanes[1])
+	p.BeginSeriesShard(r, testLanes[1])
 }
 
 func (p *process) closeLanes(epoch int64) {
 	for _, lane := range testLanes {
-		p.CloseStripe(epoch, lane, p.own(epoch, lane))
+		p.CloseSeriesShard(epoch, lane, p.own(epoch, lane))
 	}
 }
 

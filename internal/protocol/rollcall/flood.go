@@ -22,7 +22,7 @@ func (r *round) floods(t *tie) bool {
 	if r.relaysTo(t) && t.up != mate || r.relays && t.relaysBelow() {
 		return true
 	}
-	// Where all links are slow the tree is no longer than any other way, and each stripe would flood all its bridges.
+	// Where all links are slow the tree is no longer than any other way, and each shard would flood all its bridges.
 	affordable := r.bag.bytes < maxFlood && (r.lane == engine.Headline || !r.tree.allSlow)
 	return (t.up == bridge || t.down == bridge) && affordable && r.link().RoundTrip(t.Peer) > slowTrip && !r.strained()
 }

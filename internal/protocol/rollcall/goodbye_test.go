@@ -21,14 +21,14 @@ func (p *process) sayGoodbye() {
 	}
 }
 
-func TestAStripeWhoseMakerSaysGoodbyeIsNotCountedAfresh(t *testing.T) {
+func TestAShardWhoseMakerSaysGoodbyeIsNotCountedAfresh(t *testing.T) {
 	f := settled(t, 10, time.Second)
-	maker := f.stripeRoot()
-	made := maker.stripe().rank
+	maker := f.shardRoot()
+	made := maker.shard().rank
 	maker.sayGoodbye()
 	f.until(closeOf(secondEpoch) + 9*time.Second)
 	for _, p := range f.processes {
-		if held := p.stripe().rank; held != made {
+		if held := p.shard().rank; held != made {
 			t.Errorf("node %d has %+v in place of %+v", p.index, held, made)
 		}
 	}
@@ -53,14 +53,14 @@ func TestAPeerThatSaidGoodbyeIsNoParentUntilAnotherProcessAnswers(t *testing.T) 
 func TestALayerThatIsStillBeingAddedUpAtAStopIsLeftToTheNextRoot(t *testing.T) {
 	f := settled(t, 6, -time.Second)
 	f.ballast = offloadAbove / 100
-	root := f.stripeRoot()
+	root := f.shardRoot()
 	root.h.Offload = func(job, done func()) {
 		root.Retire()
 		root.offload(job, done)
 	}
 	f.until(closeOf(secondEpoch) + 700*ms)
-	if !root.retiring || root.stripe().isMaker() {
-		t.Fatalf("stopping: %v; it has made %+v", root.retiring, root.stripe().rank)
+	if !root.retiring || root.shard().isMaker() {
+		t.Fatalf("stopping: %v; it has made %+v", root.retiring, root.shard().rank)
 	}
 	root.sayGoodbye()
 	f.until(closeOf(secondEpoch) + 5*time.Second)

@@ -21,8 +21,8 @@ const (
 	signEpochs = 3
 	// On narrow links each exchange in a wait adds narrowStretch, and an answer may queue for narrowTrip.
 	narrowStretch, narrowTrip = 250 * time.Millisecond, 2 * time.Second
-	// The usual waits allow for a stripe of usualStripe bytes. The rest is taken to go at stripeRate bytes a second.
-	usualStripe, stripeRate = 160 << 10, 4 << 20
+	// The usual waits allow for a shard of usualShard bytes. The rest is taken to go at shardRate bytes a second.
+	usualShard, shardRate = 160 << 10, 4 << 20
 )
 
 // bulk is what a tree knows of the headline's size.
@@ -124,7 +124,7 @@ func (r *round) transferTime() time.Duration {
 	if before == nil || before.total == nil {
 		return 0
 	}
-	return r.alarm.scaled(min(time.Duration(max(before.total.largest-usualStripe, 0))*time.Second/stripeRate, narrowStretch))
+	return r.alarm.scaled(min(time.Duration(max(before.total.largest-usualShard, 0))*time.Second/shardRate, narrowStretch))
 }
 
 // gathering reports whether the offers of a large headline are still coming in, and there is time to wait for them.

@@ -9,11 +9,11 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// An agent of 78fb152 can add a stripe to itself.
-func TestAStripeThatCountsMoreNodesThanThereAreIsNeverShown(t *testing.T) {
+// An agent of 78fb152 can add a shard to itself.
+func TestAShardThatCountsMoreNodesThanThereAreIsNeverShown(t *testing.T) {
 	f := settled(t, 15, 2*time.Second)
-	p := f.stripeRoot()
-	doubled := *p.stripe().total
+	p := f.shardRoot()
+	doubled := *p.shard().total
 	doubled.counted, doubled.fingerprint = 2*doubled.counted, 2*doubled.fingerprint
 	doubled.layers = slices.Concat(doubled.layers, doubled.layers)
 	h := header{epoch: uint16(secondEpoch & 0xffff), lane: testLanes[1], role: lead, serial: 1, rank: doubled.finish().rank()}
@@ -24,7 +24,7 @@ func TestAStripeThatCountsMoreNodesThanThereAreIsNeverShown(t *testing.T) {
 	f.wantWhole(secondEpoch)
 }
 
-func TestAStripeThatIsAheadOfItsHeadlineIsShownWithIt(t *testing.T) {
+func TestAShardThatIsAheadOfItsHeadlineIsShownWithIt(t *testing.T) {
 	f := newFleet(t, 1, 12)
 	f.meddle = func(m message) error {
 		ofHeadline := m.kind != link.KindProbe && m.kind != link.KindHints && engine.Lane(m.body[2]) == engine.Headline

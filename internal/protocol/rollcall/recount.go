@@ -16,7 +16,7 @@ func (r *round) lose() {
 	}
 }
 
-// awaitsRecount reports whether a stripe lacks nodes that its headline counts, or may be about to. A seal would leave those out for good.
+// awaitsRecount reports whether a shard lacks nodes that its headline counts, or may be about to. A seal would leave those out for good.
 func (r *round) awaitsRecount() bool {
 	headline := r.headline()
 	if r.lane == engine.Headline || headline == nil || !r.rank.lost && !r.wantsMore() {
@@ -41,7 +41,7 @@ func (r *round) canRestore() bool {
 	return r.rank.recounts > 0 && !r.rank.lost && r.rank.counted < r.rumours.fellFrom && r.bag.present() > r.rank.present()
 }
 
-// recountsUntil returns when a total can no longer be given up. A stripe that counts
+// recountsUntil returns when a total can no longer be given up. A shard that counts
 // fewer than its headline has longer, since it may only just have learnt that.
 func (r *round) recountsUntil() time.Duration {
 	if r.lane != engine.Headline && r.mayBeRevised() {
@@ -50,8 +50,8 @@ func (r *round) recountsUntil() time.Duration {
 	return r.fallsUntil()
 }
 
-// fallsUntil returns when a recount begins too late to be trusted with fewer nodes. A stripe's late revision puts that off
-// by up to 2 s: if its maker has died with the new layer, nobody can read the stripe at all.
+// fallsUntil returns when a recount begins too late to be trusted with fewer nodes. A shard's late revision puts that off
+// by up to 2 s: if its maker has died with the new layer, nobody can read the shard at all.
 func (r *round) fallsUntil() time.Duration {
 	until, tenth := r.usuallyFallsUntil(), r.h.Epochs.Length/10
 	if r.lane != engine.Headline && r.total != nil && len(r.total.layers) > 1 {
@@ -63,7 +63,7 @@ func (r *round) fallsUntil() time.Duration {
 // usuallyFallsUntil is 8 s after the close of a 10 s epoch.
 func (r *round) usuallyFallsUntil() time.Duration { return r.Deadline - r.h.Epochs.Length*7/10 }
 
-// doubtMaker tests the way to a stripe's maker, which alone can revise it, and may alone have its figures. Slowness
+// doubtMaker tests the way to a shard's maker, which alone can revise it, and may alone have its figures. Slowness
 // looks like its loss, and a recount may lack living nodes. So each node on the way tests the next, and only one that finds a break gives up.
 func (r *round) doubtMaker() {
 	if r.giver == nil || r.lane == engine.Headline {
@@ -91,7 +91,7 @@ func (r *round) stepRecount() {
 	}
 }
 
-// giverIsGone reports whether the process that gave a stripe's outline has gone, if it made that or the maker is in doubt.
+// giverIsGone reports whether the process that gave a shard's outline has gone, if it made that or the maker is in doubt.
 // A recount may lack living nodes, so a silence that a link which has just turned slow would explain is not enough.
 func (r *round) giverIsGone() bool {
 	giver := r.giver.peer

@@ -11,26 +11,26 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-func (p *process) stripe() *round { return p.round(secondEpoch, testLanes[1]) }
+func (p *process) shard() *round { return p.round(secondEpoch, testLanes[1]) }
 
-func (f *fleet) stripeRoot() *process {
-	return f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p.stripe().ladder.isTop() })]
+func (f *fleet) shardRoot() *process {
+	return f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p.shard().ladder.isTop() })]
 }
 
 func TestARootWaitsForNoBridgeThatLeadsBackToIt(t *testing.T) {
 	f := settled(t, 20, -tick)
-	root := f.stripeRoot()
+	root := f.shardRoot()
 	below := slices.IndexFunc(f.processes, func(p *process) bool {
-		return p != root && p.stripe().ladder.parents[0].Peer != root.h.Self
+		return p != root && p.shard().ladder.parents[0].Peer != root.h.Self
 	})
-	root.stripe().bridgeTo(root.stripe().tie(f.processes[below].h.Self))
+	root.shard().bridgeTo(root.shard().tie(f.processes[below].h.Self))
 	f.until(closeOf(secondEpoch) + time.Second)
-	if counted := root.stripe().rank.counted; counted != 20 {
+	if counted := root.shard().rank.counted; counted != 20 {
 		t.Errorf("after a second its total has %d nodes", counted)
 	}
 }
 
-// pairOf returns a part of the stripe that has two nodes of one region.
+// pairOf returns a part of the shard that has two nodes of one region.
 func (f *fleet) pairOf(a, b int) *part {
 	var leaves []*part
 	for _, index := range []int{a, b} {
@@ -47,23 +47,23 @@ func (f *fleet) pairOf(a, b int) *part {
 // In a deploy there is none, since each new process offers its idle part.
 func TestIdleNewcomersDoNotPutARecountOff(t *testing.T) {
 	f := settled(t, 10, time.Second)
-	root := f.stripeRoot()
-	root.stripe().lose()
-	root.stripe().add(regionOf(30), f.pairOf(30, 25))
-	root.stripe().add(regionOf(30), f.pairOf(30, 28))
+	root := f.shardRoot()
+	root.shard().lose()
+	root.shard().add(regionOf(30), f.pairOf(30, 25))
+	root.shard().add(regionOf(30), f.pairOf(30, 28))
 	for index := 10; f.now.Mono < closeOf(secondEpoch)+12*time.Second; index++ {
 		root.Adopt(secondEpoch, testLanes[1], regionOf(index), summary.Idle(idOf(index), secondEpoch))
 		f.until(f.now.Mono + time.Second)
 	}
-	if rank := root.stripe().rank; rank.lost || rank.counted != 12 {
+	if rank := root.shard().rank; rank.lost || rank.counted != 12 {
 		t.Errorf("the root ends on %+v", rank)
 	}
 }
 
 // A root that wakes from a pause finds another's total, and does not know who is in that.
-func TestAStripeThatCountsAsManyAsItsHeadlineIsNotRecountedForItsRolls(t *testing.T) {
+func TestAShardThatCountsAsManyAsItsHeadlineIsNotRecountedForItsRolls(t *testing.T) {
 	f := settled(t, 10, time.Second)
-	r := f.stripeRoot().stripe()
+	r := f.shardRoot().shard()
 	r.unlearn()
 	r.seekRoll()
 	if r.rank.lost {
@@ -75,14 +75,14 @@ func TestAStripeThatCountsAsManyAsItsHeadlineIsNotRecountedForItsRolls(t *testin
 func TestAReadersImpatienceStartsNoRecount(t *testing.T) {
 	f := settled(t, 20, time.Second)
 	for _, p := range f.processes {
-		if !p.stripe().isMaker() {
+		if !p.shard().isMaker() {
 			p.Recount(secondEpoch, testLanes[1])
 			p.step()
 		}
 	}
 	f.until(closeOf(secondEpoch) + 9*time.Second)
 	for _, p := range f.processes {
-		if held := p.stripe().rank; held.lost || held.recounts > 0 {
+		if held := p.shard().rank; held.lost || held.recounts > 0 {
 			t.Fatalf("node %d has %+v", p.index, held)
 		}
 	}
@@ -91,14 +91,14 @@ func TestAReadersImpatienceStartsNoRecount(t *testing.T) {
 // The reader's own parent answers, and so does the process that has replaced the maker.
 func TestADoubtReachesAMakerThatHasRestarted(t *testing.T) {
 	f := settled(t, 20, 4*time.Second)
-	root := f.stripeRoot()
-	reader := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p != root && p.stripe().giver.Peer != root.h.Self })]
+	root := f.shardRoot()
+	reader := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p != root && p.shard().giver.Peer != root.h.Self })]
 	f.restart(root)
 	f.handOver(root)
 	reader.Recount(secondEpoch, testLanes[1])
 	reader.step()
 	f.until(closeOf(secondEpoch) + 9*time.Second)
-	if held := reader.stripe().rank; held.recounts == 0 {
+	if held := reader.shard().rank; held.recounts == 0 {
 		t.Errorf("the reader still has %+v", held)
 	}
 	f.wantSame(secondEpoch)
@@ -106,25 +106,25 @@ func TestADoubtReachesAMakerThatHasRestarted(t *testing.T) {
 }
 
 // The next in line makes the total. The root's successor then has it from a child, which sends it a latecomer too.
-func TestARestartedRootOnLateHostsPassesALatecomerToTheStripesMaker(t *testing.T) {
+func TestARestartedRootOnLateHostsPassesALatecomerToTheShardsMaker(t *testing.T) {
 	f := settled(t, 20, -time.Second)
-	old := f.stripeRoot()
+	old := f.shardRoot()
 	old.dead = true
 	f.until(closeOf(secondEpoch) + 3*time.Second)
 	f.restart(old)
 	f.untilLate(closeOf(secondEpoch) + 4*time.Second)
 	root := f.processes[len(f.processes)-1]
-	child := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return !p.dead && p.stripe().ladder.isLeaf() })]
-	maker := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return !p.dead && p.stripe().isMaker() })]
-	child.stripe().ladder.parents = []*peer{child.tree.peer(root.h.Self)}
-	child.stripe().ladder.changes++
-	root.stripe().giver = root.stripe().tie(child.h.Self)
+	child := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return !p.dead && p.shard().ladder.isLeaf() })]
+	maker := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return !p.dead && p.shard().isMaker() })]
+	child.shard().ladder.parents = []*peer{child.tree.peer(root.h.Self)}
+	child.shard().ladder.changes++
+	root.shard().giver = root.shard().tie(child.h.Self)
 	for _, p := range f.processes {
 		p.Adopt(secondEpoch, engine.Headline, old.h.Region, old.own(secondEpoch, engine.Headline))
 	}
 	child.Adopt(secondEpoch, testLanes[1], old.h.Region, old.own(secondEpoch, testLanes[1]))
 	f.untilLate(closeOf(secondEpoch) + 12*time.Second)
-	if held := maker.stripe().rank; held.counted != 20 || !root.h.Link.Strained() {
+	if held := maker.shard().rank; held.counted != 20 || !root.h.Link.Strained() {
 		t.Errorf("the maker ends on %+v; the root is strained: %t", held, root.h.Link.Strained())
 	}
 }

@@ -34,11 +34,11 @@ func TestPartsAreOfferedAgainToTheSuccessorOfAParentThatOnlyAcknowledgedThem(t *
 	}
 }
 
-// The stripe's figures may go with the process, and its outline would keep the new ones from counting afresh.
+// The shard's figures may go with the process, and its outline would keep the new ones from counting afresh.
 func TestANodeThatIsStoppingGivesANewProcessNoOldOutline(t *testing.T) {
 	for _, stopping := range []bool{false, true} {
 		f := settled(t, 2, 3*time.Second)
-		maker := f.stripeRoot()
+		maker := f.shardRoot()
 		other := 1 - maker.index
 		maker.Abdicate(stopping)
 		outlines := 0

@@ -10,7 +10,7 @@ import (
 	"peerstat/internal/protocol/roster"
 )
 
-// A peer is told who is in the total from its own block of the roster, and from each block of which it has offered a node.
+// A peer is told who is in the total from its own roster shard, and from each roster shard of which it has offered a node.
 // So a roll goes only where its nodes have come from, and is written as pieces of the parts that brought them.
 
 // sharedPart is a part that both ends of a tie hold.
@@ -21,15 +21,17 @@ type sharedPart struct {
 	theirs bool
 }
 
-// around returns the stretches of a region's roll that lie in a peer's own block, or in that of any of some nodes.
+// around returns the stretches of a region's roll that lie in a peer's own roster shard, or in that of any of some nodes.
 func (r *round) around(t *tie, region uint32, of, nodes roll.Roll) []roll.Roll {
 	if t.ID.Region == region {
 		nodes = nodes.Plus(roll.Roll{roll.KeyOf(t.ID, true)})
 	}
-	return of.Around(nodes, r.blockDepth(region))
+	return of.Around(nodes, r.rosterShardDepth(region))
 }
 
-func (r *round) blockDepth(region uint32) int { return roster.BlockDepth(r.h.Roster.Expected(region)) }
+func (r *round) rosterShardDepth(region uint32) int {
+	return roster.ShardDepth(r.h.Roster.Expected(region))
+}
 
 // concerns returns the nodes of a pile that are in the total, and that a peer needs to know of.
 func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
@@ -47,7 +49,7 @@ func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
 	case abroad && t.isMate():
 		return p.in.Both(offered)
 	case len(p.in) > wholeRoll && t.down != lead && !gives && t.givenAt == 0:
-		// It gets its totals from another, and with them the blocks.
+		// It gets its totals from another, and with them the roster shards.
 		return p.in.Both(offered).Plus(slices.Concat(r.around(t, p.region, p.in, nil)...))
 	case len(offered) > 0:
 		offered = offered.Plus(t.usual.Of(p.region)) // Latecomers go to only one parent.
@@ -66,15 +68,15 @@ func (r *round) isLargeDeputy(t *tie) bool {
 }
 
 // has notes nodes that the peer knows to be in the total, and unread rolls that it holds.
-func (b *belief) has(in roll.Book, unread []*blockRoll) {
+func (b *belief) has(in roll.Book, unread []*rosterShardRoll) {
 	for _, page := range in {
 		b.knows.Add(page.Region, page.Roll)
 	}
-	for _, block := range unread {
+	for _, rosterShard := range unread {
 		if b.unread == nil {
-			b.unread = map[*blockRoll]bool{}
+			b.unread = map[*rosterShardRoll]bool{}
 		}
-		b.unread[block] = true
+		b.unread[rosterShard] = true
 	}
 }
 
@@ -113,7 +115,7 @@ type (
 	rollReader func(in *wire.Reader, region uint32) (roll.Roll, error)
 )
 
-// writerFor writes against the parts that a peer holds too, and the blocks that the two spoke of in the last epoch.
+// writerFor writes against the parts that a peer holds too, and the roster shards that the two spoke of in the last epoch.
 func (r *round) writerFor(t *tie) rollWriter {
 	return func(b []byte, region uint32, nodes roll.Roll) []byte {
 		var bases roll.Bases
@@ -157,7 +159,7 @@ func (t *tie) doubtShared() {
 	t.heard.reset = true
 }
 
-// spokenOf returns a node of each block whose roll a peer is taken to have by the end of the round.
+// spokenOf returns a node of each roster shard whose roll a peer is taken to have by the end of the round.
 func (t *tie) spokenOf() (nodes roll.Book) {
 	for _, page := range slices.Concat(t.belief.knows, t.belief.holds) {
 		nodes.Add(page.Region, page.Roll)

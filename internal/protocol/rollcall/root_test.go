@@ -6,7 +6,7 @@ import (
 )
 
 // A lost total's roll is forgotten, so every part is pending when a seal makes that total good again.
-func TestAStripeThatIsLostAndThenSealedIsNotAddedToItself(t *testing.T) {
+func TestAShardThatIsLostAndThenSealedIsNotAddedToItself(t *testing.T) {
 	f := settled(t, 7, 2*time.Second)
 	for _, p := range f.processes {
 		if r := p.round(secondEpoch, testLanes[1]); r.isMaker() {

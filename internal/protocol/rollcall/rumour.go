@@ -26,7 +26,7 @@ type rumours struct {
 	unshown []link.Peer
 	passes  int
 	shownAt time.Duration
-	// affordAt is when the pass goes on, after the allowance has run out.
+	// affordAt is when the pass goes on, after the datagram rate limit has run out.
 	affordAt time.Duration
 	// fellFrom is what the total counted before it was lost or gave way to a smaller one. The node tells of that at fallAt, unless that is 0.
 	fellFrom int

@@ -9,23 +9,23 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// Just as a stripe's root makes a whole total, its links to its children break. Any other link may be its only one.
+// Just as a shard's root makes a whole total, its links to its children break. Any other link may be its only one.
 func TestAWholeTotalThatReachesNoChildIsShownOverEveryLink(t *testing.T) {
 	f := settled(t, 31, -tick)
-	root := f.stripeRoot()
+	root := f.shardRoot()
 	unshown := root.h.Contacts.Links()
 	f.meddle = func(m message) error {
-		if !root.stripe().isMaker() || m.to != root && m.from.Peer != root.h.Self {
+		if !root.shard().isMaker() || m.to != root && m.from.Peer != root.h.Self {
 			return m.deliver()
 		}
-		if m.kind == link.KindSearch && readHeader(wire.NewReader(m.body)).rank == root.stripe().rank {
+		if m.kind == link.KindSearch && readHeader(wire.NewReader(m.body)).rank == root.shard().rank {
 			unshown = slices.DeleteFunc(unshown, func(p link.Peer) bool { return p == m.to.h.Self })
 		}
 		return link.ErrLimit
 	}
 	f.until(closeOf(secondEpoch) + 5*time.Second)
-	if !root.stripe().whole() || len(unshown) > 0 {
-		t.Errorf("%d links have not been shown its total of %d", len(unshown), root.stripe().rank.counted)
+	if !root.shard().whole() || len(unshown) > 0 {
+		t.Errorf("%d links have not been shown its total of %d", len(unshown), root.shard().rank.counted)
 	}
 }
 

@@ -132,14 +132,14 @@ func FuzzNoFaultCountsANodeTwice(fuzz *testing.F) {
 	for seed := range uint64(100) {
 		fuzz.Add(seed)
 	}
-	// In these a stripe is lost and then sealed.
+	// In these a shard is lost and then sealed.
 	for _, seed := range []uint64{147, 489, 649, 736} {
 		fuzz.Add(seed)
 	}
 	fuzz.Fuzz(func(t *testing.T, seed uint64) {
 		f := newFleet(t, seed, 3+int(seed%22))
 		if len(f.processes) <= 6 {
-			f.ballast = offloadAbove / 100 // so that every sum of a stripe is offloaded
+			f.ballast = offloadAbove / 100 // so that every sum of a shard is offloaded
 		}
 		clones := f.rng.IntN(3) == 0
 		f.storm(clones)

@@ -7,7 +7,7 @@ import (
 	"peerstat/internal/protocol/engine"
 )
 
-// seekParent gives a stripe a parent where the node only takes itself for the best, as after it was mute or its
+// seekParent gives a shard a parent where the node only takes itself for the best, as after it was mute or its
 // contacts have stopped. A bridge would also join the two, but none is used under strain.
 func (r *round) seekParent() {
 	headline := r.headline()
@@ -48,7 +48,7 @@ func (r *round) hintHeadlinePeers(headline *round) {
 	}
 }
 
-// askForBestRegion has the headline's giver name nodes of a stripe's best region, once those that the node knew there have failed.
+// askForBestRegion has the headline's giver name nodes of a shard's best region, once those that the node knew there have failed.
 // It may have passed none, since a contact that says goodbye is no candidate.
 func (r *round) askForBestRegion(headline *round) {
 	l := r.ladder

@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-func TestAStripeThatKnowsOfNoBetterNodeTakesItsMakerForACandidate(t *testing.T) {
+func TestAShardThatKnowsOfNoBetterNodeTakesItsMakerForACandidate(t *testing.T) {
 	f := settled(t, 10, time.Second)
-	root := f.stripeRoot()
-	r := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p != root })].stripe()
+	root := f.shardRoot()
+	r := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p != root })].shard()
 	r.ladder.choice, r.tree.hints = choice{}, nil
 	r.seekParent()
 	if !slices.Contains(r.tree.hints, root.h.Self) {
@@ -17,10 +17,10 @@ func TestAStripeThatKnowsOfNoBetterNodeTakesItsMakerForACandidate(t *testing.T) 
 	}
 }
 
-func TestAStripeWhoseCandidatesWereAllSilentTriesThemAgain(t *testing.T) {
+func TestAShardWhoseCandidatesWereAllSilentTriesThemAgain(t *testing.T) {
 	f := settled(t, 10, time.Second)
-	root := f.stripeRoot()
-	r := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p != root })].stripe()
+	root := f.shardRoot()
+	r := f.processes[slices.IndexFunc(f.processes, func(p *process) bool { return p != root })].shard()
 	best := r.tree.peer(root.h.Self)
 	best.End(root.h.Boot)
 	best.probe = nil

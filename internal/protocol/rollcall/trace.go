@@ -113,10 +113,10 @@ func (r *round) account() engine.Trace {
 			trace.Absent = append(trace.Absent, t.Peer)
 		}
 	}
-	for _, stripe := range r.e.rounds {
-		if stripe.Epoch == r.Epoch && stripe.lane != engine.Headline {
-			last := append([]engine.Held{{Lane: stripe.lane}}, stripe.totalsHeld()...)
-			trace.Stripes = append(trace.Stripes, last[len(last)-1])
+	for _, shard := range r.e.rounds {
+		if shard.Epoch == r.Epoch && shard.lane != engine.Headline {
+			last := append([]engine.Held{{Lane: shard.lane}}, shard.totalsHeld()...)
+			trace.SeriesShards = append(trace.SeriesShards, last[len(last)-1])
 		}
 	}
 	return trace

@@ -10,16 +10,16 @@ import (
 )
 
 // A node that stands in for a carrier lacks the last epoch's rolls, and the keys of nodes that took another way would cost it fifty
-// times as much as their places there. But only the blocks below it need them. So in a large fleet it passes them on unread.
+// times as much as their places there. But only the roster shards below it need them. So in a large fleet it passes them on unread.
 
-// blockRoll is nodes of one block that are in the total, written against the last epoch's roll.
-type blockRoll struct {
-	block   ident.Prefix
-	encoded []byte
+// rosterShardRoll is nodes of one roster shard that are in the total, written against the last epoch's roll.
+type rosterShardRoll struct {
+	rosterShard ident.Prefix
+	encoded     []byte
 }
 
-// packBlocks takes out of some nodes those that a peer could be told only key by key, and returns them by block.
-func (r *round) packBlocks(t *tie, region uint32, nodes roll.Roll) (packed roll.Roll, blocks []*blockRoll) {
+// packRosterShards takes out of some nodes those that a peer could be told only key by key, and returns them by roster shard.
+func (r *round) packRosterShards(t *tie, region uint32, nodes roll.Roll) (packed roll.Roll, rosterShards []*rosterShardRoll) {
 	if r.rank.present() <= wholeRoll || t.isParent() || r.tree.shape.WholeRolls || r.tree.mayBeNarrow() {
 		return nil, nil
 	}
@@ -30,19 +30,19 @@ func (r *round) packBlocks(t *tie, region uint32, nodes roll.Roll) (packed roll.
 		return r.packParts(t, r.bag.pile(region), nodes)
 	}
 	for len(nodes) > 0 {
-		block := ident.ID{Region: region, Node: uint64(nodes[0])}.Prefix(r.blockDepth(region))
-		keys, last := nodes.Within(block), base.Within(block)
+		rosterShard := ident.ID{Region: region, Node: uint64(nodes[0])}.Prefix(r.rosterShardDepth(region))
+		keys, last := nodes.Within(rosterShard), base.Within(rosterShard)
 		nodes = nodes[len(keys):]
-		if len(keys) >= leastPacked && len(last) > 0 && !block.Has(t.ID) && len(t.spokeOf.Of(region).Within(block)) == 0 {
-			packed, blocks = append(packed, keys...), append(blocks, &blockRoll{block, keys.Append(nil, roll.Bases{Last: []roll.Roll{last}})})
+		if len(keys) >= leastPacked && len(last) > 0 && !rosterShard.Has(t.ID) && len(t.spokeOf.Of(region).Within(rosterShard)) == 0 {
+			packed, rosterShards = append(packed, keys...), append(rosterShards, &rosterShardRoll{rosterShard, keys.Append(nil, roll.Bases{Last: []roll.Roll{last}})})
 		}
 	}
-	return packed, blocks
+	return packed, rosterShards
 }
 
-// packParts is packBlocks for a node that itself lacks the last epoch's roll. A mate has the same children, and so most of the same parts.
+// packParts is packRosterShards for a node that itself lacks the last epoch's roll. A mate has the same children, and so most of the same parts.
 // Each roll is addressed to one of its nodes, so a mate that lacks the part passes it to the child that made it.
-func (r *round) packParts(t *tie, p *pile, nodes roll.Roll) (packed roll.Roll, blocks []*blockRoll) {
+func (r *round) packParts(t *tie, p *pile, nodes roll.Roll) (packed roll.Roll, rosterShards []*rosterShardRoll) {
 	nodes = nodes.Minus(slices.Concat(r.around(t, p.region, nodes, nil)...))
 	left := nodes
 	for _, part := range p.parts {
@@ -51,32 +51,32 @@ func (r *round) packParts(t *tie, p *pile, nodes roll.Roll) (packed roll.Roll, b
 		}
 		if keys := left.Both(part.roll); len(keys) >= leastPacked {
 			encoded := keys.Append(nil, roll.Bases{Parts: []roll.Named{{Name: part.roll.Name(), Keys: part.roll}}})
-			left, blocks = left.Minus(keys), append(blocks, &blockRoll{ident.ID{Region: p.region, Node: uint64(keys[0])}.Prefix(ident.LeafDepth), encoded})
+			left, rosterShards = left.Minus(keys), append(rosterShards, &rosterShardRoll{ident.ID{Region: p.region, Node: uint64(keys[0])}.Prefix(ident.LeafDepth), encoded})
 		}
 	}
-	return nodes.Minus(left), blocks
+	return nodes.Minus(left), rosterShards
 }
 
 // unreadFor returns those of a pile's unread rolls that concern a peer, and that it has not been given.
-func (r *round) unreadFor(t *tie, p *pile) []*blockRoll {
-	return slices.DeleteFunc(slices.Clone(p.unread), func(b *blockRoll) bool {
-		return t.isParent() || t.belief.unread[b] || !b.block.Has(t.ID) && len(t.offered.Of(p.region).Within(b.block)) == 0
+func (r *round) unreadFor(t *tie, p *pile) []*rosterShardRoll {
+	return slices.DeleteFunc(slices.Clone(p.unread), func(b *rosterShardRoll) bool {
+		return t.isParent() || t.belief.unread[b] || !b.rosterShard.Has(t.ID) && len(t.offered.Of(p.region).Within(b.rosterShard)) == 0
 	})
 }
 
-// learnBlocks learns the nodes of the rolls that it can read, and keeps the other rolls.
-func (r *round) learnBlocks(from *tie, blocks []*blockRoll) {
+// learnRosterShards learns the nodes of the rolls that it can read, and keeps the other rolls.
+func (r *round) learnRosterShards(from *tie, rosterShards []*rosterShardRoll) {
 	var in roll.Book
-	for _, b := range blocks {
-		region := b.block.First().Region
+	for _, b := range rosterShards {
+		region := b.rosterShard.First().Region
 		nodes, err := r.readRoll(wire.NewReader(b.encoded), region)
-		same := func(o *blockRoll) bool { return bytes.Equal(o.encoded, b.encoded) }
+		same := func(o *rosterShardRoll) bool { return bytes.Equal(o.encoded, b.encoded) }
 		if p := r.bag.pile(region); err == nil {
 			in.Add(region, nodes)
 		} else if p != nil && !r.rank.lost && len(p.unread) < maxUnread && !slices.ContainsFunc(p.unread, same) {
 			b.encoded, p.unread = bytes.Clone(b.encoded), append(p.unread, b)
 			r.bag.hasUnread = true
-			from.belief.has(nil, []*blockRoll{b})
+			from.belief.has(nil, []*rosterShardRoll{b})
 			r.learning++
 		}
 	}
@@ -86,17 +86,17 @@ func (r *round) learnBlocks(from *tie, blocks []*blockRoll) {
 	}
 }
 
-func appendBlocks(b []byte, blocks []*blockRoll) []byte {
-	b = wire.AppendInt(b, len(blocks))
-	for _, o := range blocks {
-		b = wire.AppendBytes(o.block.Append(b), o.encoded)
+func appendRosterShards(b []byte, rosterShards []*rosterShardRoll) []byte {
+	b = wire.AppendInt(b, len(rosterShards))
+	for _, o := range rosterShards {
+		b = wire.AppendBytes(o.rosterShard.Append(b), o.encoded)
 	}
 	return b
 }
 
-func readBlocks(in *wire.Reader) (blocks []*blockRoll) {
+func readRosterShards(in *wire.Reader) (rosterShards []*rosterShardRoll) {
 	for range in.Int(in.Len()) {
-		blocks = append(blocks, &blockRoll{ident.ReadPrefix(in), in.Bytes(maxBlockRoll)})
+		rosterShards = append(rosterShards, &rosterShardRoll{ident.ReadPrefix(in), in.Bytes(maxRosterShardRoll)})
 	}
-	return blocks
+	return rosterShards
 }

@@ -40,17 +40,17 @@ func (s stop) join(o stop) stop {
 func (e *entry) isAwaitedStop() bool { return e.hasStopped() && e.stop.released == 0 }
 
 // hasAgedOut reports whether an entry is a tombstone because its node was silent for too long, and not because an operator forgot it.
-func (b *block) hasAgedOut(e *entry) bool {
+func (b *shard) hasAgedOut(e *entry) bool {
 	return e.state == gone && b.epochOf(e.until) > b.epochOf(e.stamp)+1
 }
 
 // lapses reports whether a node has aged out and may yet come back with writes: its label says that its disk lasts, or it has no label and was once counted.
-func (b *block) lapses(e *entry) bool {
+func (b *shard) lapses(e *entry) bool {
 	return b.hasAgedOut(e) && (e.label == nil && e.counted > 0 || e.label != nil && !e.label.Ephemeral)
 }
 
 // mayHaveRun reports whether a running node of the same region must wait for a node's writes of an epoch.
-func (b *block) mayHaveRun(e *entry, epoch int64) bool {
+func (b *shard) mayHaveRun(e *entry, epoch int64) bool {
 	switch {
 	case e.since >= b.closeOf(epoch):
 		return false
@@ -63,7 +63,7 @@ func (b *block) mayHaveRun(e *entry, epoch int64) bool {
 }
 
 // ageStops takes a majority's total that has some of the region. It releases the nodes that have been stopped for so many epochs.
-func (b *block) ageStops(epoch int64, limit int, news func(e *entry)) {
+func (b *shard) ageStops(epoch int64, limit int, news func(e *entry)) {
 	for i := range b.entries {
 		switch e := &b.entries[i]; {
 		case !e.isAwaitedStop() || b.epochOf(e.stamp) >= epoch:
@@ -79,14 +79,14 @@ func (b *block) ageStops(epoch int64, limit int, news func(e *entry)) {
 }
 
 // forgetStop takes an operator's word that a stopped node will not be back.
-func (b *block) forgetStop(e *entry, epoch int64) {
+func (b *shard) forgetStop(e *entry, epoch int64) {
 	e.bury(departed, b.closeOf(epoch))
 	e.stop = e.stop.join(stop{released: b.closeOf(epoch)})
 }
 
 // isPaidOff reports whether windows no longer need a tombstone's stop:
 // it has none, or the wait for it ended long enough ago for neighbours to have recorded its Fate.
-func (b *block) isPaidOff(e *entry, epoch int64) bool {
+func (b *shard) isPaidOff(e *entry, epoch int64) bool {
 	return !e.hasStopped() || e.stop.released > 0 && e.stop.released < b.closeOf(epoch-keptEpochs)
 }
 
@@ -95,7 +95,7 @@ func (r *Roster) IsLast() bool {
 	if !r.Seeded() || r.Fleet() != 2 {
 		return r.Seeded() && r.Fleet() == 1 && r.HasFallen()
 	}
-	return slices.ContainsFunc(r.blocks, func(h *held) bool {
+	return slices.ContainsFunc(r.shards, func(h *held) bool {
 		f := r.of(h.region())
 		hasLeft := func(e entry) bool { return e.state == left && e.key != r.ownKey() && e.until >= f.dated }
 		return f.Expected > oneIf(h == r.home) && slices.ContainsFunc(h.entries, hasLeft) &&
@@ -108,7 +108,7 @@ func (r *Roster) SilentFor() time.Duration {
 	return time.Duration(r.silentEpochs()) * r.host.Epochs.Length
 }
 
-// absentNeighbours yields the nodes of this one's block that do not run, up to the nearest on each side that does.
+// absentNeighbours yields the nodes of this one's shard that do not run, up to the nearest on each side that does.
 func (r *Roster) absentNeighbours() iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {
 		for _, side := range []int{-1, 1} {
@@ -125,7 +125,7 @@ func (r *Roster) absentNeighbours() iter.Seq[*entry] {
 }
 
 // from yields the entries below a key if side is -1, and above it if side is 1, the nearest first.
-func (b *block) from(key roll.Key, side int) iter.Seq[*entry] {
+func (b *shard) from(key roll.Key, side int) iter.Seq[*entry] {
 	return func(yield func(*entry) bool) {
 		at, found := b.find(key)
 		if side < 0 || found {
@@ -137,7 +137,7 @@ func (b *block) from(key roll.Key, side int) iter.Seq[*entry] {
 	}
 }
 
-// Lapsing returns 1 if a node of this one's block has just aged out, or a region has just stopped, and either may yet come back with writes.
+// Lapsing returns 1 if a node of this one's shard has just aged out, or a region has just stopped, and either may yet come back with writes.
 func (r *Roster) Lapsing() int {
 	return oneIf(slices.ContainsFunc(r.home.entries, func(e entry) bool { return r.home.lapses(&e) && r.home.mayHaveRun(&e, r.closed) }) ||
 		slices.ContainsFunc(r.list, func(f floor) bool { return f.changed >= r.closeOf(r.closed-lapseEpochs) && r.hasDeparted(&f) }))
@@ -189,7 +189,7 @@ const (
 	Succeeded
 	// Unfinished is a process that ended before it could cover the vacant ids around it, in the epochs after Counted.
 	Unfinished
-	// Ended is a node that has stopped or left, and has not come back since. It is written off if its last rows have gone with their takers.
+	// Ended is a node that has stopped or left, and has not come back since. It is written off if its last rows have gone with their hand-over targets.
 	Ended
 )
 
@@ -247,19 +247,19 @@ func (r *Roster) endedAfter() int64 {
 }
 
 // hasWitness reports whether some node, other than the given one, has been counted for long enough after a fate to have recorded it.
-func (b *block) hasWitness(f Fate, but roll.Key) bool {
+func (b *shard) hasWitness(f Fate, but roll.Key) bool {
 	return slices.ContainsFunc(b.entries, func(e entry) bool {
 		return e.key != but && e.counted >= b.closeOf(max(f.Last, b.firstEpoch(&e))+recordedWithin)
 	})
 }
 
-func (b *block) unfinished(e *entry, id ident.ID, last int64) Fate {
+func (b *shard) unfinished(e *entry, id ident.ID, last int64) Fate {
 	return Fate{ID: id, Kind: Unfinished, Counted: b.epochOf(e.uncovered), Last: last}
 }
 
 // ForgetStop is ForgetNode for a stopped node that lists no longer have, if this node still holds its entry.
 func (r *Roster) ForgetStop(id ident.ID, epoch int64) {
-	if h := r.copyOf(r.blockOf(id)); h != nil {
+	if h := r.copyOf(r.shardOf(id)); h != nil {
 		if e, _ := h.get(roll.KeyOf(id, true)); e.isAwaitedStop() {
 			r.ForgetNode(Member{ID: id, entry: e}, epoch)
 		}

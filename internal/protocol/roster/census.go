@@ -20,7 +20,7 @@ const keptRounds = 2
 // round is what the node has of one epoch.
 type round struct {
 	epoch int64
-	// reports are the best that peers have sent, in order of block.
+	// reports are the best that peers have sent, in order of shard.
 	reports []report
 	// rolls are those of its last few totals, oldest first.
 	rolls []*seen
@@ -50,7 +50,7 @@ const (
 	maxViews = 2
 )
 
-// seen is who is known to be in a total from this node's block.
+// seen is who is known to be in a total from this node's shard.
 type seen struct {
 	digest  uint64
 	counted int
@@ -140,9 +140,9 @@ func (r *Roster) view(t *total.Total) *view {
 	return v
 }
 
-// report is what one copy says of its block in an epoch. It is all that a maker needs, however large the block is.
+// report is what one copy says of its shard in an epoch. It is all that a maker needs, however large the shard is.
 type report struct {
-	block ident.Prefix
+	shard ident.Prefix
 	tally
 	// known, falls and version are copied from held.
 	known, falls int
@@ -175,12 +175,12 @@ func (r *Roster) reportOf(h *held, epoch int64) report {
 	return o
 }
 
-// or returns the better of two reports of a block.
+// or returns the better of two reports of a shard.
 // It prefers one from home, then the copy that was last known to be right, then the one that has had more names.
 // If isOwn, a is this node's own and wins a tie, since it includes the news that came with b. Otherwise the higher count wins.
 func (a report) or(b report, isOwn bool) report {
 	names := cmp.Compare(a.known, b.known)
-	if a.isHome && (isOwn || a.block.Depth() > ident.RegionDepth) {
+	if a.isHome && (isOwn || a.shard.Depth() > ident.RegionDepth) {
 		names = 0 // One that has missed a stop would seem to have had more.
 	}
 	order := cmp.Or(cmp.Compare(oneIf(a.isHome), oneIf(b.isHome)), cmp.Compare(a.version, b.version), names, oneIf(isOwn), cmp.Compare(a.expected, b.expected))
@@ -200,24 +200,24 @@ func (a report) or(b report, isOwn bool) report {
 	return a
 }
 
-func findReport(list []report, block ident.Prefix) (int, bool) {
-	return slices.BinarySearchFunc(list, block, func(o report, p ident.Prefix) int { return o.block.Compare(p) })
+func findReport(list []report, shard ident.Prefix) (int, bool) {
+	return slices.BinarySearchFunc(list, shard, func(o report, p ident.Prefix) int { return o.shard.Compare(p) })
 }
 
 func withReport(list []report, more report, isOwn bool) []report {
-	at, found := findReport(list, more.block)
+	at, found := findReport(list, more.shard)
 	if found {
 		list[at] = more.or(list[at], isOwn)
-	} else if len(list) < maxBlocks {
+	} else if len(list) < maxShards {
 		list = slices.Insert(list, at, more)
 	}
 	return list
 }
 
-// reports returns the best for each block, among those that have come and those of some of the node's copies.
+// reports returns the best for each shard, among those that have come and those of some of the node's copies.
 func (r *Roster) reports(epoch int64, speaks func(*held) bool) []report {
 	list := slices.Clone(r.round(epoch).reports)
-	for _, h := range r.blocks {
+	for _, h := range r.shards {
 		if len(h.entries) == 0 || !speaks(h) {
 			continue
 		}
@@ -249,7 +249,7 @@ func (r *Roster) census(epoch int64, heard []total.Region, rolls roll.Book, earl
 	floors.index()
 	sums := map[uint32]reported{}
 	for _, more := range r.reports(epoch, func(*held) bool { return true }) {
-		if f := floors.of(more.block.First().Region); more.block.Depth() == BlockDepth(f.Expected) {
+		if f := floors.of(more.shard.First().Region); more.shard.Depth() == ShardDepth(f.Expected) {
 			sums[f.id] = sums[f.id].with(more, places(f.Count))
 		}
 	}
@@ -291,10 +291,10 @@ func (r *Roster) Recount(onto *total.Total, isOwn bool, shares []total.Region, r
 	})
 }
 
-// reported is the sum of a region's reports. Blocks is how many have had over a quarter of their share of the names.
+// reported is the sum of a region's reports. Shards is how many have had over a quarter of their share of the names.
 type reported struct {
 	tally
-	known, falls, blocks int
+	known, falls, shards int
 }
 
 func (o reported) with(more report, places int) reported {
@@ -303,9 +303,9 @@ func (o reported) with(more report, places int) reported {
 	}
 	o.tally, o.known, o.falls = o.plus(more.tally), o.known+more.known, max(o.falls, more.falls)
 	if more.known >= places {
-		o.blocks = maxBlocks // It speaks for the names that have aged out.
-	} else if more.known > places>>more.block.Depth()/4 {
-		o.blocks++
+		o.shards = maxShards // It speaks for the names that have aged out.
+	} else if more.known > places>>more.shard.Depth()/4 {
+		o.shards++
 	}
 	return o
 }
@@ -313,7 +313,7 @@ func (o reported) with(more report, places int) reported {
 // covers reports whether the reporting copies know enough of a region for their names to replace its floor:
 // they have had as many names as the floor counts, or have the very same ones, or have seen a later fall.
 func (o reported) covers(f floor) bool {
-	asMany := o.known >= places(f.Count) && o.blocks >= 1<<BlockDepth(f.Expected)
+	asMany := o.known >= places(f.Count) && o.shards >= 1<<ShardDepth(f.Expected)
 	return f.Expected == 0 || asMany || o.known > 0 && o.falls > f.Falls || o.expected == places(f.Count) && o.fingerprint%fingerprints == f.Fingerprint
 }
 
@@ -322,7 +322,7 @@ func (o reported) covers(f floor) bool {
 func (r *Roster) count(epoch int64, f floor, present int, names reported) total.Count {
 	c, closed := f.Count, r.closeOf(epoch)
 	isNext := f.dated == r.closeOf(epoch-1)
-	if isLarge := BlockDepth(f.Expected) > ident.RegionDepth; isLarge && names.stopped+names.departed > 0 {
+	if isLarge := ShardDepth(f.Expected) > ident.RegionDepth; isLarge && names.stopped+names.departed > 0 {
 		c.Churn += int((closed - f.dated) / r.host.Epochs.Length)
 		c.Churn = max(min(c.Churn, int(remembers(r.host.Epochs)/r.host.Epochs.Length)), 1)
 	} else {
@@ -355,7 +355,7 @@ func (r *Roster) count(epoch int64, f floor, present int, names reported) total.
 				// Names that were added before may be lost too. But some may have proved to be older.
 				added = max(names.added, added-names.known+names.newest*oneIf(f.dated < closed))
 			} else if f.Lacking > 0 {
-				added = max(names.added, added) // Newcomers have told the keepers.
+				added = max(names.added, added) // Newcomers have told the replicas.
 			}
 			c.Expected = max(c.Expected, places(f.Count)+added)
 			c.Lacking, c.Added = max(int((closed-f.named)/r.host.Epochs.Length), 0), c.Expected-places(f.Count)
@@ -472,7 +472,7 @@ func (r *Roster) Raise(t *total.Total) {
 	r.followFloors()
 	r.judgeRoll(o, v)
 	r.hear(v)
-	for _, h := range r.blocks {
+	for _, h := range r.shards {
 		if total.RowIn(v.rows, r.of(h.region()).Name).Present() > 0 {
 			h.present = max(h.present, closed)
 		}
@@ -539,7 +539,7 @@ func (r *Roster) judgeRoll(o *round, v *view) {
 	}
 }
 
-// isWhole reports whether a roll has all who are in its total from this node's block. No row says how many that is in a large region.
+// isWhole reports whether a roll has all who are in its total from this node's shard. No row says how many that is in a large region.
 func (r *Roster) isWhole(s *seen) bool {
 	if !s.hasRow {
 		return false

@@ -54,7 +54,7 @@ func (r *Roster) Earlier(started time.Duration) (was Earlier) {
 	return was
 }
 
-// remind returns the entry of a process that has announced itself to a keeper abroad, and does not know that its name is older.
+// remind returns the entry of a process that has announced itself to a replica abroad, and does not know that its name is older.
 // If no older node of its region runs, no exchange would tell it.
 func (r *Roster) remind(h *held, from ident.ID, told part) (reminder part, ok bool) {
 	if h == r.home || told.turn != telling || len(told.entries) != 1 || told.entries[0].state != up || told.entries[0].key != roll.KeyOf(from, true) {
@@ -78,7 +78,7 @@ func (a rest) join(b rest) rest {
 }
 
 // restOf returns what an entry's state says of the node's rest. One that has aged out may still be running.
-func (b *block) restOf(e *entry) rest {
+func (b *shard) restOf(e *entry) rest {
 	if e.state == up || e.state == gone && b.epochOf(e.until) > b.epochOf(e.stamp)+1 {
 		return rest{to: e.stamp}
 	}
@@ -86,7 +86,7 @@ func (b *block) restOf(e *entry) rest {
 }
 
 // noteRest follows the join of two entries.
-func (b *block) noteRest(joined, first, second *entry) {
+func (b *shard) noteRest(joined, first, second *entry) {
 	if first.rest.from+second.rest.from == 0 && first.state == up && second.state == up {
 		return
 	}

@@ -135,7 +135,7 @@ func (e *entry) bury(as state, until time.Duration) { e.state, e.missed, e.until
 type detail uint8
 
 const (
-	// withSilence adds since when a node has been silent, which only its own block sees.
+	// withSilence adds since when a node has been silent, which only its own shard sees.
 	withSilence detail = 1 << iota
 	withLabels
 )

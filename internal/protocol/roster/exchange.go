@@ -16,14 +16,14 @@ import (
 	"peerstat/internal/protocol/member"
 )
 
-// Two copies are made the same by an exchange. Each side cuts the block into buckets, and sends the entries of those whose digests differ.
+// Two copies are made the same by an exchange. Each side cuts the shard into buckets, and sends the entries of those whose digests differ.
 
 const (
 	// A bucket has about bucketSize entries, so that the digests cost about as much as one bucket that differs.
 	bucketSize, maxBucketBits = 16, 8
 	// compareAfter is how long a node waits for the rest of a roll before it takes its digest to differ from a peer's.
 	compareAfter = time.Second
-	// In a large region a cell may get its totals from another block, and so no digests. Each node compares every compareEpochs.
+	// In a large region a cell may get its totals from another shard, and so no digests. Each node compares every compareEpochs.
 	compareEpochs = 16
 	// newcomerTries is how many peers a new copy asks for the names from before it, since the first may be as new.
 	newcomerTries = 4
@@ -49,11 +49,11 @@ const (
 // The flags of a roster message.
 const (
 	isLabelled = 1 << iota
-	// isAll is set if the sender wants the blocks that it has not listed too.
+	// isAll is set if the sender wants the shards that it has not listed too.
 	isAll
 )
 
-// part is one block's share of a roster message.
+// part is one shard's share of a roster message.
 type part struct {
 	prefix  ident.Prefix
 	turn    turn
@@ -84,9 +84,9 @@ func entriesMessage(flags int, epoch int64, parts ...part) []byte {
 }
 
 func readParts(in *wire.Reader, epoch int64) (parts []part) {
-	for range in.Int(min(maxBlocks, in.Len())) {
+	for range in.Int(min(maxShards, in.Len())) {
 		r := wire.NewReader(in.Bytes(in.Len()))
-		p := part{prefix: readBlockPrefix(r), turn: turn(r.Byte()), entries: readEntries(r)}
+		p := part{prefix: readShardPrefix(r), turn: turn(r.Byte()), entries: readEntries(r)}
 		if p.turn > ending {
 			p.turn = telling
 		}
@@ -97,7 +97,7 @@ func readParts(in *wire.Reader, epoch int64) (parts []part) {
 			}
 		}
 		if r.Err() != nil {
-			in.Fail("bad block")
+			in.Fail("bad shard")
 			return nil
 		}
 		parts = append(parts, p)
@@ -142,8 +142,8 @@ func (x *exchanges) compareSoon(with link.Peer, epoch int64, digest uint32, now 
 	}
 }
 
-// blocksDigest is equal for two nodes that agree on the blocks that they share.
-func (r *Roster) blocksDigest(epoch int64) uint32 {
+// shardsDigest is equal for two nodes that agree on the shards that they share.
+func (r *Roster) shardsDigest(epoch int64) uint32 {
 	c, shared, changes := &r.exchanges.cached, r.shared(), 0
 	for _, h := range shared {
 		changes += h.changes
@@ -157,10 +157,10 @@ func (r *Roster) blocksDigest(epoch int64) uint32 {
 	return c.digest
 }
 
-// shared returns the blocks that the nodes of this one's block all hold.
+// shared returns the shards that the nodes of this one's shard all hold.
 func (r *Roster) shared() []*held {
 	if r.isSmall {
-		return r.blocks
+		return r.shards
 	}
 	return []*held{r.home}
 }
@@ -171,7 +171,7 @@ func (r *Roster) isShared(h *held) bool { return r.isSmall || h == r.home }
 func (r *Roster) stepExchanges() time.Duration {
 	x := &r.exchanges
 	// Without the roll a copy is bound to differ, and the next close shows whether it has come.
-	if x.dueAt != 0 && (r.blocksDigest(x.epoch) == x.digest || r.now() >= x.dueAt && r.home.rolled < x.epoch) {
+	if x.dueAt != 0 && (r.shardsDigest(x.epoch) == x.digest || r.now() >= x.dueAt && r.home.rolled < x.epoch) {
 		x.dueAt = 0
 	}
 	at := x.dueAt
@@ -212,7 +212,7 @@ func (r *Roster) stepExchanges() time.Duration {
 	x.dueAt, x.tries, x.teacher = 0, x.tries+1, nil
 	if len(peers) == 0 {
 		if r.home.behind, x.owed = false, false; !r.isSmall {
-			r.push(r.home) // Only its keepers can know more.
+			r.push(r.home) // Only its replicas can know more.
 		}
 		return clock.Never
 	}
@@ -234,7 +234,7 @@ func (r *Roster) partOf(h *held, t turn, flags int, epoch int64, bits int) part 
 	return part{h.prefix, t, nil, h.digests(epoch, detailFor(flags), bits), h.horizon, h.known, h.falls, h.version}
 }
 
-// handleEntries takes a roster message. If it was routed here, this node is to keep its blocks.
+// handleEntries takes a roster message. If it was routed here, this node is to keep its shards.
 func (r *Roster) handleEntries(from link.Peer, body []byte, routed bool) error {
 	in := wire.NewReader(body)
 	flags, epoch := in.Int(math.MaxInt32)&(isLabelled|isAll), in.Varint()
@@ -246,7 +246,7 @@ func (r *Roster) handleEntries(from link.Peer, body []byte, routed bool) error {
 		return link.ErrEpoch
 	}
 	if flags&isAll != 0 && r.isSmall {
-		for _, h := range r.blocks {
+		for _, h := range r.shards {
 			if !slices.ContainsFunc(parts, func(p part) bool { return p.prefix == h.prefix }) {
 				parts = append(parts, part{prefix: h.prefix, turn: asking, digests: []uint32{0}})
 			}

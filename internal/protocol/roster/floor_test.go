@@ -237,7 +237,7 @@ func TestALateRevisionDoesNotUndoALaterFall(t *testing.T) {
 	}
 }
 
-func TestAKeeperLearnsFromATotalThatAWholeRegionLeaves(t *testing.T) {
+func TestAReplicaLearnsFromATotalThatAWholeRegionLeaves(t *testing.T) {
 	for leaving, want := range map[int]int{2: 3, 3: 0} {
 		g, _ := newPair()
 		g.see(rigEpoch-1, keysOf(500))

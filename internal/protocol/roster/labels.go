@@ -10,7 +10,7 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// In a fleet that is not small only a block's keepers have its labels. They are asked for those of nodes that cannot speak for themselves.
+// In a fleet that is not small only a shard's replicas have its labels. They are asked for those of nodes that cannot speak for themselves.
 
 // Up to maxIdentified answers are kept. One that did not come is asked for again after identifyAgain.
 const maxIdentified, identifyAgain = 1024, time.Minute
@@ -26,7 +26,7 @@ type identity struct {
 // labelOf is a holder's answer to a question for the label of a node, or the name of a region.
 func (r *Roster) labelOf(node ident.Prefix) (a account) {
 	a.region = r.of(node.First().Region).Name
-	for _, h := range r.blocks {
+	for _, h := range r.shards {
 		if at, _ := h.find(roll.Key(node.First().Node)); node.Depth() == ident.RangeDepth && h.prefix.Holds(node) && at < len(h.entries) {
 			if e := h.entries[at]; e.label != nil && node.Has(ident.ID{Region: h.region(), Node: uint64(e.key)}) {
 				a.findings = []finding{{entry: e}}
@@ -36,12 +36,12 @@ func (r *Roster) labelOf(node ident.Prefix) (a account) {
 	return a
 }
 
-// askKeepers has a job wait for the first keeper's answer that passes a test.
-func (r *Roster) askKeepers(j *job, node ident.Prefix, take func(account) (isEnough bool)) {
+// askReplicas has a job wait for the primary's answer that passes a test.
+func (r *Roster) askReplicas(j *job, node ident.Prefix, take func(account) (isEnough bool)) {
 	j.calls++
 	isDone := false
-	for _, point := range r.points(r.blockOf(node.First())) {
-		r.route(point, link.KindList, r.ask(j, question{block: node, labelOnly: true}, func(a account) {
+	for _, point := range r.points(r.shardOf(node.First())) {
+		r.route(point, link.KindList, r.ask(j, question{shard: node, labelOnly: true}, func(a account) {
 			if !isDone && take(a) {
 				isDone, j.calls = true, j.calls-1
 			}
@@ -57,7 +57,7 @@ func (r *Roster) askForLabels() {
 		isDue := (e.isSilent() || r.home.hasAgedOut(e)) && silent%pushEpochs == minSilentEpochs
 		if isDue && e.label == nil && j.calls < maxSilent && len(r.queries.jobs) < maxJobs && !r.host.Link.Strained() {
 			key := e.key
-			r.askKeepers(j, ident.ID{Region: r.self.Region, Node: uint64(key)}.Prefix(ident.RangeDepth), func(a account) bool {
+			r.askReplicas(j, ident.ID{Region: r.self.Region, Node: uint64(key)}.Prefix(ident.RangeDepth), func(a account) bool {
 				if at, found := r.home.find(key); found && len(a.findings) == 1 {
 					r.home.entries[at].label = a.findings[0].label
 				}
@@ -89,7 +89,7 @@ func (r *Roster) Identify(nodes []ident.Prefix, done func(map[ident.Prefix][]Ide
 		}
 		if at := known[node].askedAt; !take(r.labelOf(node)) && (at == 0 || r.now() > at+identifyAgain) && len(r.queries.jobs) < maxJobs && !r.host.Link.Strained() {
 			known[node] = identity{known[node].Identity, r.now()}
-			r.askKeepers(j, node, take)
+			r.askReplicas(j, node, take)
 		}
 	}
 	finish := func(List) {

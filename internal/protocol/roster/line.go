@@ -127,8 +127,8 @@ func (o *round) noteReporter(from ident.ID, more report, isSpanned bool) {
 		o.reporters = map[ident.ID]reporter{}
 	}
 	add := func(regions []uint32) []uint32 {
-		if at, found := slices.BinarySearch(regions, more.block.First().Region); !found && len(regions) < maxBlocks {
-			return slices.Insert(regions, at, more.block.First().Region)
+		if at, found := slices.BinarySearch(regions, more.shard.First().Region); !found && len(regions) < maxShards {
+			return slices.Insert(regions, at, more.shard.First().Region)
 		}
 		return regions
 	}
@@ -136,7 +136,7 @@ func (o *round) noteReporter(from ident.ID, more report, isSpanned bool) {
 	if p.regions, p.isSpanned = add(p.regions), isSpanned; more.expected > 0 && (more.isHome || more.version == 0) {
 		p.centres = add(p.centres)
 	}
-	if known || len(o.reporters) < maxBlocks {
+	if known || len(o.reporters) < maxShards {
 		o.reporters[from] = p
 	}
 }
@@ -350,7 +350,7 @@ func orZero(in *wire.Reader, limit int) int {
 func (r *Roster) appendReported(b []byte, o *round, reports []report, parts roll.Book) []byte {
 	var regions []uint32
 	for _, more := range reports {
-		regions = append(regions, more.block.First().Region)
+		regions = append(regions, more.shard.First().Region)
 	}
 	for _, page := range parts {
 		regions = append(regions, page.Region)

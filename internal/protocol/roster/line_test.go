@@ -17,7 +17,7 @@ func TestARevisionBringsADeputyOnlyTheLinesThatItLacks(t *testing.T) {
 		o.lines.list = append(o.lines.list, line{floor: floor{id: id}, row: total.Region{Name: "site"}, next: (id + 1) % 100})
 	}
 	reports := func(from ident.ID, id uint32) {
-		o.noteReporter(from, report{block: ident.ID{Region: id}.Prefix(ident.RegionDepth)}, false)
+		o.noteReporter(from, report{shard: ident.ID{Region: id}.Prefix(ident.RegionDepth)}, false)
 	}
 	for id := range uint32(90) {
 		reports(carrier, id)

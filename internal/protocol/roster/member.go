@@ -89,25 +89,25 @@ type finding struct {
 	cause Cause
 }
 
-// question asks a block's holder, or with a node's own prefix that node, how its nodes stand in a total.
+// question asks a shard's holder, or with a node's own prefix that node, how its nodes stand in a total.
 type question struct {
 	id    uint64
-	block ident.Prefix
+	shard ident.Prefix
 	epoch int64
 	// counted is the nodes that the total counts in the region, and fleet those in all.
 	counted, fleet int
 	// absentOnly leaves out the nodes that are counted.
 	absentOnly bool
-	// mayPass lets a keeper that lacks the roll pass the question on to a guest.
+	// mayPass lets a replica that lacks the roll pass the question on to a guest.
 	mayPass bool
 	// labelOnly asks any holder for the label of the node that has the prefix, and the name of its region.
 	labelOnly bool
-	// survey, if not nil, asks instead what the nodes in block say of themselves.
+	// survey, if not nil, asks instead what the shard's nodes say of themselves.
 	survey *surveyQuestion
 }
 
 func (q question) append(b []byte) []byte {
-	b = q.block.Append(wire.AppendInt(b, int(q.id)))
+	b = q.shard.Append(wire.AppendInt(b, int(q.id)))
 	for _, n := range []int{int(q.epoch), q.counted, q.fleet, oneIf(q.absentOnly) | oneIf(q.mayPass)<<1 | oneIf(q.labelOnly)<<2 | oneIf(q.survey != nil)<<3} {
 		b = wire.AppendInt(b, n)
 	}
@@ -119,7 +119,7 @@ func (q question) append(b []byte) []byte {
 
 func readQuestion(in *wire.Reader) question {
 	const most = summary.MaxNodes
-	q := question{id: in.Uvarint(), block: ident.ReadPrefix(in), epoch: int64(in.Int(1 << 32)), counted: in.Int(most), fleet: in.Int(most)}
+	q := question{id: in.Uvarint(), shard: ident.ReadPrefix(in), epoch: int64(in.Int(1 << 32)), counted: in.Int(most), fleet: in.Int(most)}
 	flags := in.Uvarint()
 	q.absentOnly, q.mayPass, q.labelOnly = flags&1 != 0, flags&2 != 0, flags&4 != 0
 	if flags&8 != 0 {
@@ -141,7 +141,7 @@ type account struct {
 	health Health
 }
 
-// rollFor returns who is in a total from a copy's block, if this node can tell.
+// rollFor returns who is in a total from a copy's shard, if this node can tell.
 func (r *Roster) rollFor(h *held, q question) (keys roll.Roll, proven bool) {
 	for _, s := range slices.Backward(r.round(q.epoch).rolls) {
 		isSame := h.isWhole() && s.row.Counted == q.counted || s.counted == q.fleet
@@ -160,9 +160,9 @@ func (r *Roster) rollFor(h *held, q question) (keys roll.Roll, proven bool) {
 	return nil, q.counted == 0
 }
 
-// account is all of `members` and `missing`: the standings of a block, beside a total's roll.
+// account is all of `members` and `missing`: the standings of a shard, beside a total's roll.
 func (r *Roster) account(q question) (a account) {
-	h := r.copyOf(q.block)
+	h := r.copyOf(q.shard)
 	if h == nil {
 		return a
 	}
@@ -219,15 +219,15 @@ func (r *Roster) answer(asker link.Peer, body []byte) {
 		}
 		return
 	case q.labelOnly:
-		a = r.labelOf(q.block)
-	case q.block.Depth() != ident.LeafDepth:
+		a = r.labelOf(q.shard)
+	case q.shard.Depth() != ident.LeafDepth:
 		a = r.account(q)
-		if h := r.copyOf(q.block); q.mayPass && !a.proven && h != nil && h.guest != (link.Peer{}) {
+		if h := r.copyOf(q.shard); q.mayPass && !a.proven && h != nil && h.guest != (link.Peer{}) {
 			q.mayPass = false
 			r.send(h.guest, link.KindRouted, routed{h.guest.ID, 1, asker, link.KindList, q.append(nil)}.append(nil))
 			return
 		}
-	case !isAt(r.self, q.block.First()):
+	case !isAt(r.self, q.shard.First()):
 		return
 	default:
 		a.findings = []finding{r.ownFinding(q)}

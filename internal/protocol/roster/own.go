@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// witnesses is how many peers of its block a process tells that it has started or ends, besides the keepers.
+	// witnesses is how many peers of its shard a process tells that it has started or ends, besides the replicas.
 	witnesses = 3
-	// renewEpochs is how often a process tells its steward its label again, in case all the keepers have lost it at once.
+	// renewEpochs is how often a process tells its primary its label again, in case all the replicas have lost it at once.
 	renewEpochs = 60
 	// A goodbye from a region of up to fewNodes gives its entry to peers abroad too, since none at home may stay.
 	fewNodes = 32
@@ -47,7 +47,7 @@ type own struct {
 	isFounder, wasFounder bool
 	// hadEarlierNames is set once the roster has had the names from before it for good.
 	hadEarlierNames bool
-	// born is when it started, and renewAt when it next tells its steward.
+	// born is when it started, and renewAt when it next tells its primary.
 	born, renewAt time.Duration
 	// firstStarted is the earliest start that it has announced, by any clock that it has had, or zero.
 	firstStarted time.Duration
@@ -101,7 +101,7 @@ func (r *Roster) stepOwn(s Self) time.Duration {
 	renewal := renewEpochs * r.host.Epochs.Length
 	switch held, _ := r.home.get(r.ownKey()); {
 	case !o.announced && o.isFounder && !r.isSmall:
-		// All nodes are new, and none has a stop to undo. So they tell only their stewards, and not all at once.
+		// All nodes are new, and none has a stop to undo. So they tell only their primaries, and not all at once.
 		r.learn(r.home, []entry{r.upNow()}, 0)
 		o.announced, o.isFounder, r.home.behind = true, false, false
 		o.renewAt = r.now() + time.Duration(r.random.Int64N(int64(r.host.Epochs.Length/2)))
@@ -113,7 +113,7 @@ func (r *Roster) stepOwn(s Self) time.Duration {
 	case r.now() >= o.renewAt:
 		o.renewAt = r.now() + renewal/2 + time.Duration(r.random.Int64N(int64(renewal)))
 		if !r.isSmall {
-			r.toKeepers(r.home.prefix, 1, part{prefix: r.home.prefix, entries: []entry{r.upNow()}})
+			r.toReplicas(r.home.prefix, 1, part{prefix: r.home.prefix, entries: []entry{r.upNow()}})
 		}
 	}
 	return o.renewAt
@@ -141,14 +141,14 @@ func (r *Roster) announceEnd() {
 		o.end.counted = closed
 	}
 	keeps := !o.hasEnded && !r.isSmall
-	isSteward := keeps && r.isSteward()
+	isPrimary := keeps && r.isPrimary()
 	o.hasEnded = true
 	if !o.Outlived {
 		r.announce(r.home, o.end)
 	}
-	for _, h := range slices.Clone(r.blocks) {
-		// A block whose region is present has a steward, which will find the next keeper.
-		if keeps && (h == r.home && isSteward || h != r.home && r.pushes(h)) {
+	for _, h := range slices.Clone(r.shards) {
+		// A shard whose region is present has a primary, which will find the next replica.
+		if keeps && (h == r.home && isPrimary || h != r.home && r.pushes(h)) {
 			r.push(h)
 		}
 	}
@@ -166,9 +166,9 @@ func (r *Roster) announce(h *held, e entry) {
 	case r.isSmall:
 		peers = append(peers, r.pick(r.host.Contacts.Far(), witnesses)...)
 	case e.state == stopped && r.host.Link.Strained() && len(peers) == witnesses:
-		// A deploy has no CPU to spare. A keeper that misses a stop only expects the node for longer.
+		// A deploy has no CPU to spare. A replica that misses a stop only expects the node for longer.
 	default:
-		r.toKeepers(h.prefix, keepers, p)
+		r.toReplicas(h.prefix, replicas, p)
 	}
 	body := entriesMessage(isLabelled, r.closed, p)
 	for _, peer := range peers {
@@ -187,7 +187,7 @@ func (r *Roster) Goodbye(to link.Peer) {
 // whose word of its start may have been lost.
 func (r *Roster) Heard(from link.Sender) {
 	const longestStop = 30 * time.Second
-	for _, h := range r.blocks {
+	for _, h := range r.shards {
 		if !h.prefix.Has(from.ID) {
 			continue
 		}
@@ -201,7 +201,7 @@ func (r *Roster) Heard(from link.Sender) {
 
 // IsAway reports whether a node is known to have stopped, or to be missing from a majority's total.
 func (r *Roster) IsAway(id ident.ID) bool {
-	return r.lacksRegion(id.Region) || slices.ContainsFunc(r.blocks, func(h *held) bool {
+	return r.lacksRegion(id.Region) || slices.ContainsFunc(r.shards, func(h *held) bool {
 		e, found := h.get(roll.KeyOf(id, true))
 		return found && h.prefix.Has(id) && (e.state != up || e.isSilent())
 	})
@@ -219,7 +219,7 @@ func (r *Roster) Adopted(head summary.Head) {
 	if head.Stopping+head.Leaving == 0 || r.sum == 0 {
 		return
 	}
-	if h := r.copyFor(r.blockOf(id), true); h != nil {
+	if h := r.copyFor(r.shardOf(id), true); h != nil {
 		e := h.sighting(roll.KeyOf(id, true), head.Epoch)
 		if e.state, e.basis, e.counted = stopped, firstCounted, r.closeOf(head.Epoch); head.Leaving > 0 {
 			e.bury(left, r.closeOf(head.Epoch))
@@ -230,7 +230,7 @@ func (r *Roster) Adopted(head summary.Head) {
 
 // ForgetNode makes the whole fleet stop expecting a node that an epoch's total lacks. One that has stopped departs.
 func (r *Roster) ForgetNode(m Member, epoch int64) {
-	switch h, e := r.copyFor(r.blockOf(m.ID), true), m.entry; {
+	switch h, e := r.copyFor(r.shardOf(m.ID), true), m.entry; {
 	case h == nil:
 	case e.hasStopped():
 		h.forgetStop(&e, epoch)

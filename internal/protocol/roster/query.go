@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// MaxPage bounds the nodes in a list, and maxAsked the blocks that one is fetched from.
+	// MaxPage bounds the nodes in a list, and maxAsked the shards that one is fetched from.
 	MaxPage, maxAsked = 10_000, 256
-	// A block's steward is asked first. If it has not settled the matter after waveLasts, all who may know are, up to twice.
+	// A shard's primary is asked first. If it has not settled the matter after waveLasts, all who may know are, up to twice.
 	waveLasts, waves = 2 * time.Second, 3
 	// Then up to maxCalls of the silent and the unnamed are called, and have callLasts to say for themselves.
 	maxCalls, callLasts = 32, 1200 * time.Millisecond
@@ -91,7 +91,7 @@ type job struct {
 	// present are the regions that its total has heard from.
 	present []uint32
 	waiters []func(List)
-	blocks  []*fetch
+	shards  []*fetch
 	// asked are the ids of its questions.
 	asked []uint64
 	wave  int
@@ -102,7 +102,7 @@ type job struct {
 	done  bool
 }
 
-// fetch is a job's findings in one block.
+// fetch is a job's findings in one shard.
 type fetch struct {
 	prefix ident.Prefix
 	row    total.Region
@@ -166,7 +166,7 @@ func (r *Roster) List(t *total.Total, q Query, done func(List)) {
 	}
 }
 
-// newJob chooses the blocks of a page.
+// newJob chooses the shards of a page.
 func (r *Roster) newJob(t *total.Total, q Query) *job {
 	j := &job{Query: q, view: viewOf(t), calls: -1, list: List{Epoch: t.Epoch}}
 	census := slices.Clone(j.view.census)
@@ -193,7 +193,7 @@ func (r *Roster) newJob(t *total.Total, q Query) *job {
 	}
 	nodes := 0
 	for _, c := range census {
-		row, depth := total.RowIn(j.view.rows, c.Name), BlockDepth(c.Expected)
+		row, depth := total.RowIn(j.view.rows, c.Name), ShardDepth(c.Expected)
 		mayLack := row.Counted < c.Expected || c.Departed+c.Replaced+c.Shrunk > 0 || r.isSmall || r.hasLatelyFallen(r.named(c.Name))
 		if q.Region != "" && q.Region != c.Name || q.absentOnly() && !mayLack {
 			continue
@@ -203,11 +203,11 @@ func (r *Roster) newJob(t *total.Total, q Query) *job {
 			if q.From.compare(Cursor{c.Name, first.Node | ^uint64(0)>>depth}) > 0 {
 				continue
 			}
-			if len(j.blocks) == maxAsked || nodes >= MaxPage || nodes >= q.Limit && q.Release == "" {
+			if len(j.shards) == maxAsked || nodes >= MaxPage || nodes >= q.Limit && q.Release == "" {
 				j.list.Next = &Cursor{c.Name, first.Node}
 				return j
 			}
-			j.blocks = append(j.blocks, &fetch{prefix: first.Prefix(depth), row: row, count: c, labels: map[roll.Key]*Label{}})
+			j.shards = append(j.shards, &fetch{prefix: first.Prefix(depth), row: row, count: c, labels: map[roll.Key]*Label{}})
 			nodes += (c.Expected + c.Departed + c.Replaced - row.Counted*oneIf(q.absentOnly())) >> depth
 		}
 	}
@@ -228,14 +228,14 @@ func (r *Roster) Names(peers []link.Peer, done func(map[ident.ID]string)) {
 			continue
 		}
 		var known entry
-		if h := r.copyOf(r.blockOf(p.ID)); h != nil {
+		if h := r.copyOf(r.shardOf(p.ID)); h != nil {
 			known, _ = h.get(roll.KeyOf(p.ID, true))
 		}
 		if known.label != nil {
 			names[p.ID] = known.label.Name
 		} else if j.calls < maxAsked && len(r.queries.jobs) < maxJobs && !r.host.Link.Strained() {
 			j.calls++
-			body := r.ask(j, question{block: p.ID.Prefix(ident.LeafDepth)}, func(a account) {
+			body := r.ask(j, question{shard: p.ID.Prefix(ident.LeafDepth)}, func(a account) {
 				if j.calls--; len(a.findings) == 1 && a.findings[0].label != nil {
 					names[p.ID] = a.findings[0].label.Name
 				}
@@ -265,7 +265,7 @@ func (r *Roster) ask(j *job, q question, take func(account)) []byte {
 }
 
 func (j *job) question(f *fetch, about ident.Prefix, absentOnly bool) question {
-	return question{block: about, epoch: j.view.total.Epoch, counted: f.row.Counted, fleet: j.view.total.Counted, absentOnly: absentOnly}
+	return question{shard: about, epoch: j.view.total.Epoch, counted: f.row.Counted, fleet: j.view.total.Counted, absentOnly: absentOnly}
 }
 
 func (r *Roster) stepQueries() time.Duration {
@@ -282,7 +282,7 @@ func (r *Roster) stepQueries() time.Duration {
 
 // advanceJob begins a job's next stage if the last is over, and reports whether it has.
 func (r *Roster) advanceJob(j *job) bool {
-	open := slices.DeleteFunc(slices.Clone(j.blocks), func(f *fetch) bool { return j.wave > 0 && f.isSettled(j.absentOnly()) })
+	open := slices.DeleteFunc(slices.Clone(j.shards), func(f *fetch) bool { return j.wave > 0 && f.isSettled(j.absentOnly()) })
 	waits := slices.ContainsFunc(open, func(f *fetch) bool { return f.pending > 0 })
 	switch {
 	case r.now() < j.dueAt && (j.calls > 0 || j.calls < 0 && waits):
@@ -310,14 +310,14 @@ func (r *Roster) askHolders(j *job, f *fetch) {
 	case isPresent && j.wave == 0:
 		points = points[:1]
 	case isPresent:
-		// Any node of the block has the roll, though it may lack the names.
+		// Any node of the shard has the roll, though it may lack the names.
 		points = append(points, ident.ID{Region: points[0].Region, Node: f.prefix.First().Node | r.random.Uint64()>>f.prefix.Depth()})
 	default:
 		points = points[1:]
 	}
 	f.pending = len(points)
 	for i, point := range points {
-		// A keeper may not know yet who is absent, and still has their names.
+		// A replica may not know yet who is absent, and still has their names.
 		q := j.question(f, f.prefix, j.absentOnly() && j.wave == 0)
 		q.mayPass = i == 0
 		r.route(point, link.KindList, r.ask(j, q, func(a account) {
@@ -335,7 +335,7 @@ func (r *Roster) call(j *job) {
 		seen time.Duration
 	}
 	var callees []callee
-	for _, f := range j.blocks {
+	for _, f := range j.shards {
 		for _, o := range f.best.findings {
 			if o.cause == unanswering || f.labels[o.key] == nil && o.state == up && (o.cause != Counted || !j.absentOnly()) {
 				callees = append(callees, callee{f, o.key, o.stamp})
@@ -371,7 +371,7 @@ func (r *Roster) hangUp(j *job) {
 func (r *Roster) finish(j *job) {
 	r.hangUp(j)
 	l, shortfalls := &j.list, map[string]int{}
-	for _, f := range j.blocks {
+	for _, f := range j.shards {
 		short, _ := f.best.absent()
 		// Without the roll, those that were silent before are the absent ones only if the numbers fit.
 		isSure := f.best.proven || short == f.count.Expected-f.row.Counted
@@ -383,7 +383,7 @@ func (r *Roster) finish(j *job) {
 			}
 		}
 	}
-	for _, f := range j.blocks {
+	for _, f := range j.shards {
 		isCovered := j.From.Region != f.count.Name && (l.Next == nil || l.Next.Region != f.count.Name)
 		l.Truncated = l.Truncated || isCovered && shortfalls[f.count.Name] < f.count.Expected-f.row.Counted
 	}
@@ -395,7 +395,7 @@ func (r *Roster) finish(j *job) {
 	for _, done := range j.waiters {
 		done(*l)
 	}
-	j.done, j.waiters, j.blocks, j.dueAt = true, nil, nil, r.now()+min(listLasts, r.host.Epochs.Length)*time.Duration(oneIf(j.view != nil))
+	j.done, j.waiters, j.shards, j.dueAt = true, nil, nil, r.now()+min(listLasts, r.host.Epochs.Length)*time.Duration(oneIf(j.view != nil))
 }
 
 func sortByName(nodes []Member) {

@@ -25,7 +25,7 @@ func (g *rig) hears(f floor, names tally, known int) {
 	f.id = ident.RegionOf(f.Name)
 	g.noteOwnFloors(o)
 	g.noteFloor(o, f)
-	o.reports = withReport(o.reports, report{block: ident.ID{Region: f.id}.Prefix(ident.RegionDepth), tally: names, known: known}, false)
+	o.reports = withReport(o.reports, report{shard: ident.ID{Region: f.id}.Prefix(ident.RegionDepth), tally: names, known: known}, false)
 }
 
 func expectedBy(census []total.Count) int { return revised{counts: census}.expected() }

@@ -2,13 +2,13 @@ package roster
 
 import "peerstat/internal/figures/total"
 
-// settle checks each copy of a block against a total that counts a majority of the fleet.
+// settle checks each copy of a shard against a total that counts a majority of the fleet.
 func (r *Roster) settle(v *view) {
 	epoch := v.total.Epoch
 	r.settled = epoch
-	// No census gives the count of one block of a large region, so its nodes take turns to compare their copies.
+	// No census gives the count of one shard of a large region, so its nodes take turns to compare their copies.
 	r.exchanges.owed = r.exchanges.owed || !r.home.isWhole() && (uint64(epoch)+r.self.Node)%compareEpochs == 0
-	for _, h := range r.blocks {
+	for _, h := range r.shards {
 		count := total.CountIn(v.census, r.of(h.region()).Name)
 		if v.shows(count.Name) {
 			review{r, h, v, epoch, count, total.RowIn(v.rows, count.Name)}.run()
@@ -18,7 +18,7 @@ func (r *Roster) settle(v *view) {
 	}
 }
 
-// review is the check of one copy of a block against what a majority's total says of its region.
+// review is the check of one copy of a shard against what a majority's total says of its region.
 type review struct {
 	r     *Roster
 	copy  *held
@@ -48,14 +48,14 @@ func (c review) tally() tally { return c.r.tallyOf(c.copy, c.epoch) }
 
 func (c review) isHome() bool { return c.copy == c.r.home }
 
-// isRemote reports whether the copy is of another block whose rolls do not reach this node.
+// isRemote reports whether the copy is of another shard whose rolls do not reach this node.
 func (c review) isRemote() bool { return !c.r.isShared(c.copy) }
 
 // isBlind reports whether some of the region is in the total, and the copy cannot see who.
 func (c review) isBlind() bool { return c.isRemote() && c.copy.isWhole() && c.row.Present() > 0 }
 
 // seesAbsences reports whether a node that the copy has not seen in this epoch was really missing from it.
-// That takes an up-to-date copy of this node's own block, the epoch's roll, and no agents of another release nearby.
+// That takes an up-to-date copy of this node's own shard, the epoch's roll, and no agents of another release nearby.
 func (c review) seesAbsences() bool {
 	return c.isHome() && c.copy.rolled >= c.epoch && !c.copy.behind && !c.view.strangers
 }

@@ -15,13 +15,13 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// A rider ends each of the headline's offers and totals. So news goes up to the top of its block and down
+// A rider ends each of the headline's offers and totals. So news goes up to the top of its shard and down
 // to all of it in one epoch, and in no datagram of its own.
 //
-//	flags   digest of the floors   digest of the blocks   reports   entries by block   floors   lines   strays   leads
+//	flags   digest of the floors   digest of the shards   reports   entries by shard   floors   lines   strays   leads
 const (
 	hasFloorsDigest = 1 << iota
-	hasBlocksDigest
+	hasShardsDigest
 	hasReports
 	hasEntries
 	// In a wide fleet, reports are followed by their regions' floors, and totals by lines.
@@ -36,12 +36,12 @@ const (
 	maxRiding = 3000
 )
 
-// Told is the reports that a peer has been sent in an epoch, in order of block.
+// Told is the reports that a peer has been sent in an epoch, in order of shard.
 type Told []report
 
 // add reports whether a report is new to the peer.
 func (t *Told) add(more report) bool {
-	at, found := findReport(*t, more.block)
+	at, found := findReport(*t, more.shard)
 	if !found {
 		*t = slices.Insert(*t, at, more)
 		return true
@@ -55,7 +55,7 @@ func (t *Told) add(more report) bool {
 // A peer that has the same children, and is offered none of their parts, is not passed the reports of large regions.
 func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book, told *Told, sameChildren bool) []byte {
 	r.sight(epoch, rolls, false)
-	// In a small fleet the maker has a copy of its own, which is as good unless it has been away or is as new as the block's own.
+	// In a small fleet the maker has a copy of its own, which is as good unless it has been away or is as new as the shard's own.
 	reports := r.reports(epoch, func(h *held) bool {
 		return h == r.home || !r.isSmall || h.present < r.closeOf(epoch-1) || h.startedAfter(r.closeOf(epoch-2))
 	})
@@ -63,14 +63,14 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 	for _, f := range r.list {
 		// An empty report takes a floor to the maker. So a region stays in the census while any of its neighbours is in reach.
 		if f.isAhead || to.Region != r.self.Region && (f.dated >= r.fleet.dated || r.fleet.Lacking > 0) && slices.Contains(r.ring, f.id) {
-			reports = withReport(reports, report{block: ident.ID{Region: f.id}.Prefix(ident.RegionDepth)}, false)
+			reports = withReport(reports, report{shard: ident.ID{Region: f.id}.Prefix(ident.RegionDepth)}, false)
 		}
 	}
 	if r.round(epoch).hasMajority {
-		reports = slices.DeleteFunc(reports, func(o report) bool { return rolls.Of(o.block.First().Region) == nil })
+		reports = slices.DeleteFunc(reports, func(o report) bool { return rolls.Of(o.shard.First().Region) == nil })
 	}
 	reports = slices.DeleteFunc(reports, func(o report) bool {
-		return sameChildren && o.block.Depth() > ident.RegionDepth && r.copyOf(o.block) == nil || !told.add(o)
+		return sameChildren && o.shard.Depth() > ident.RegionDepth && r.copyOf(o.shard) == nil || !told.add(o)
 	})
 	// Until a majority's total comes, each offer would take several datagrams to repeat the same entries.
 	isWanted := everyEntry
@@ -103,8 +103,8 @@ func (r *Roster) AppendTotal(b []byte, to ident.ID, epoch int64, revises, sameCh
 	flags, fields := hasLines*oneIf(lines != nil), lines
 	if r.shares(r.home, to) && r.sum > 0 && (!revises || r.news != r.round(epoch).newsThen && !r.isSparing()) {
 		entries := r.dueFor(to, false, everyEntry)
-		flags |= hasBlocksDigest | hasEntries*oneIf(entries != nil)
-		fields = slices.Concat(binary.BigEndian.AppendUint32(nil, r.blocksDigest(epoch)), entries, lines)
+		flags |= hasShardsDigest | hasEntries*oneIf(entries != nil)
+		fields = slices.Concat(binary.BigEndian.AppendUint32(nil, r.shardsDigest(epoch)), entries, lines)
 	}
 	if s := &r.round(epoch).strays; s.count > 0 {
 		flags, fields = flags|hasStrayCount, wire.AppendInt(wire.AppendInt(slices.Clip(fields), s.count), s.present)
@@ -123,14 +123,14 @@ func (r *Roster) AppendTotal(b []byte, to ident.ID, epoch int64, revises, sameCh
 // that are not up, and a revision has none. Digests show what that leaves out.
 func (r *Roster) isSparing() bool { return !r.isSmall && r.host.Link.Starved() }
 
-// shares reports whether a peer holds a block as a matter of course.
+// shares reports whether a peer holds a shard as a matter of course.
 func (r *Roster) shares(h *held, with ident.ID) bool {
 	return r.isSmall || h == r.home && h.prefix.Has(with)
 }
 
 // isRejoining reports whether the node's last total was that of a minority which lacked a peer. Either may have names that the other has never had.
 func (r *Roster) isRejoining(peer ident.ID, epoch int64) bool {
-	h := r.copyOf(r.blockOf(peer))
+	h := r.copyOf(r.shardOf(peer))
 	if h == nil || r.home.version == 0 || r.settled >= epoch-1 || !r.round(epoch-1).hasTotal {
 		return false
 	}
@@ -140,11 +140,11 @@ func (r *Roster) isRejoining(peer ident.ID, epoch int64) bool {
 
 func everyEntry(*entry) bool { return true }
 
-// dueFor encodes the entries that no majority's total has carried, in the blocks that a peer shares. It returns nil if there are none.
+// dueFor encodes the entries that no majority's total has carried, in the shards that a peer shares. It returns nil if there are none.
 func (r *Roster) dueFor(to ident.ID, all bool, isWanted func(*entry) bool) []byte {
 	var b []byte
-	blocks := 0
-	for _, h := range r.blocks {
+	shards := 0
+	for _, h := range r.shards {
 		if !r.shares(h, to) {
 			continue
 		}
@@ -156,13 +156,13 @@ func (r *Roster) dueFor(to ident.ID, all bool, isWanted func(*entry) bool) []byt
 			}
 		}
 		if due > 0 {
-			b, blocks = append(wire.AppendInt(h.prefix.Append(b), due), list...), blocks+1
+			b, shards = append(wire.AppendInt(h.prefix.Append(b), due), list...), shards+1
 		}
 	}
-	if blocks == 0 {
+	if shards == 0 {
 		return nil
 	}
-	return append(wire.AppendInt(nil, blocks), b...)
+	return append(wire.AppendInt(nil, shards), b...)
 }
 
 // TakeRider takes what ends a message of an epoch's headline, if anything does.
@@ -180,15 +180,15 @@ func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
 			r.Compare(from, digest)
 		}
 	}
-	if flags&hasBlocksDigest != 0 {
+	if flags&hasShardsDigest != 0 {
 		r.exchanges.compareSoon(from, epoch, in.Uint32(), r.now())
 	}
 	if flags&hasReports != 0 {
 		r.takeReports(o, from.ID, in, flags&isSpanned != 0)
 	}
 	if flags&hasEntries != 0 {
-		for range in.Int(min(maxBlocks, in.Len())) {
-			prefix, entries := readBlockPrefix(in), readEntries(in)
+		for range in.Int(min(maxShards, in.Len())) {
+			prefix, entries := readShardPrefix(in), readEntries(in)
 			if h := r.copyFor(prefix, false); h != nil && in.Err() == nil {
 				r.learn(h, r.asOfClosed(entries, epoch), epoch)
 			}
@@ -215,27 +215,27 @@ func (r *Roster) TakeRider(from link.Peer, epoch int64, in *wire.Reader) {
 	}
 }
 
-// takeReports adds those of new blocks all at once, since a root may have thousands.
+// takeReports adds those of new shards all at once, since a root may have thousands.
 func (r *Roster) takeReports(o *round, from ident.ID, in *wire.Reader, isSpanned bool) {
 	var fresh []report
-	for range in.Int(min(maxBlocks, in.Len())) {
+	for range in.Int(min(maxShards, in.Len())) {
 		more, ok := readReport(wire.NewReader(in.Bytes(in.Len())), o.epoch)
 		if !ok {
 			continue
 		}
-		if _, found := findReport(o.reports, more.block); found {
+		if _, found := findReport(o.reports, more.shard); found {
 			o.reports = withReport(o.reports, more, false)
-		} else if len(o.reports)+len(fresh) < maxBlocks {
+		} else if len(o.reports)+len(fresh) < maxShards {
 			fresh = withReport(fresh, more, false)
 		}
 		if r.host.Contacts.IsWide() || r.settled == 0 {
 			o.noteReporter(from, more, isSpanned)
 		}
 	}
-	o.reports = lean.Merge(o.reports, fresh, func(a, b report) int { return a.block.Compare(b.block) })
+	o.reports = lean.Merge(o.reports, fresh, func(a, b report) int { return a.shard.Compare(b.shard) })
 }
 
-// copyFor returns the copy that takes a peer's entries of a block, or nil. The peer may divide the region otherwise.
+// copyFor returns the copy that takes a peer's entries of a shard, or nil. The peer may divide the region otherwise.
 func (r *Roster) copyFor(p ident.Prefix, keeps bool) *held {
 	switch {
 	case !r.home.prefix.Disjoint(p):
@@ -246,17 +246,17 @@ func (r *Roster) copyFor(p ident.Prefix, keeps bool) *held {
 	return r.copyOf(p)
 }
 
-func readBlockPrefix(in *wire.Reader) ident.Prefix {
+func readShardPrefix(in *wire.Reader) ident.Prefix {
 	p := ident.ReadPrefix(in)
-	if p == ident.Fleet || p.Depth() > BlockDepth(summary.MaxNodes) {
-		in.Fail("no block")
+	if p == ident.Fleet || p.Depth() > ShardDepth(summary.MaxNodes) {
+		in.Fail("no shard")
 		return ident.ID{}.Prefix(ident.RegionDepth)
 	}
 	return p
 }
 
 func (o report) append(b []byte, epoch int64) []byte {
-	b = o.block.Append(b)
+	b = o.shard.Append(b)
 	for _, n := range []int{int(min(epoch-o.version, math.MaxInt16))<<1 | oneIf(o.isHome), o.known, o.expected, o.falls} {
 		b = wire.AppendInt(b, n)
 	}
@@ -269,7 +269,7 @@ func (o report) append(b []byte, epoch int64) []byte {
 }
 
 func readReport(in *wire.Reader, epoch int64) (o report, ok bool) {
-	o.block = readBlockPrefix(in)
+	o.shard = readShardPrefix(in)
 	age := in.Int(math.MaxUint16)
 	next := func(limit int) int { return orZero(in, limit) }
 	o.version, o.isHome, o.known = epoch-int64(max(age>>1, 1)), age&1 != 0, next(summary.MaxNodes)

@@ -24,7 +24,7 @@ func TestAPartThatOvertakesItsSitesReportAddsNothingToExpected(t *testing.T) {
 			}
 			o := carrier.round(rigEpoch)
 			carrier.noteFloor(o, floor{Count: total.Count{Name: "mel", Expected: 3}, id: late.Region, dated: last, named: last})
-			o.reports = withReport(o.reports, report{block: late.Prefix(ident.RegionDepth)}, false)
+			o.reports = withReport(o.reports, report{shard: late.Prefix(ident.RegionDepth)}, false)
 
 			var told Told
 			rolls := roll.Book{{Region: late.Region, Roll: roll.Of(roll.KeyOf(late, row.Counted > 0))}}

@@ -3,16 +3,16 @@
 // It has one rule: of two entries for a node, the one that was true later wins (entry.go). So entries may take any route,
 // any number of times, and neither an old disk nor a cut can undo what has been learned since.
 //
-//   - A block is the entries of a region, or of a cluster of a large one. Every node holds its own (block.go), and three keepers
-//     abroad hold it too (keepers.go). In a small fleet every node holds all of them.
+//   - A shard is the entries of a region, or of a cluster of a large one. Every node holds its own (shard.go), and three replicas
+//     abroad hold it too (replicas.go). In a small fleet every node holds all of them.
 //   - Rolls say who is up. Other news rides on the engine's offers and totals (rider.go), and digests show what that has missed (exchange.go).
-//   - Offers take each block's tally to the maker, which puts a census into the total (census.go). No key goes further than its block.
+//   - Offers take each shard's tally to the maker, which puts a census into the total (census.go). No key goes further than its shard.
 //   - Every node keeps the last census as floors (floor.go, sync.go). A count falls only by a copy that has had that many names.
 //   - At each close, every copy is checked against the last total of a majority (review.go).
 //   - In a fleet of many regions it keeps those of only a few, and one for the fleet (wide.go, line.go). Totals then also say who carries its zone (zones.go).
-//   - Lists of nodes are fetched from the blocks (query.go). Their problems come from the nodes themselves (survey.go, health.go).
+//   - Lists of nodes are fetched from the shards (query.go). Their problems come from the nodes themselves (survey.go, health.go).
 //
-// A copy is one node's version of a block, and home is the block that the node itself is in. A roll that has a node is a sighting of it,
+// A copy is one node's version of a shard, and home is the shard that the node itself is in. A roll that has a node is a sighting of it,
 // and a majority's total that lacks it is a miss. A node ages out after enough misses, and its entry becomes a tombstone.
 //
 // Like the node that drives it, a Roster is a pure state machine, and is not safe for concurrent use.
@@ -35,10 +35,10 @@ const (
 	// DefaultForgetAfter is how long a node must be silent to age out. It is never less than minSilentEpochs.
 	DefaultForgetAfter = 20 * time.Minute
 	minSilentEpochs    = 3
-	// In a fleet of up to smallFleet nodes, every node holds every block with its labels.
+	// In a fleet of up to smallFleet nodes, every node holds every shard with its labels.
 	smallFleet = 64
-	// maxBlocks bounds the reports in a round, and the copies on a node. It is enough for a million nodes.
-	maxBlocks = 1 << 15
+	// maxShards bounds the reports in a round, and the copies on a node. It is enough for a million nodes.
+	maxShards = 1 << 15
 )
 
 // Host is what a node lends its Roster.
@@ -51,7 +51,7 @@ type Host struct {
 	Link     *link.Endpoint
 	Contacts *member.Table
 	Seed     uint64
-	// ForgetAfter is how long a node of this one's block must be silent to age out.
+	// ForgetAfter is how long a node of this one's shard must be silent to age out.
 	ForgetAfter time.Duration
 	// LeftOut says why an epoch's total of so many nodes lacks this process, or Counted if it is not known to.
 	LeftOut func(epoch int64, counted int) Cause
@@ -70,8 +70,8 @@ type Roster struct {
 	host   Host
 	self   ident.ID
 	random *rand.Rand
-	// blocks are in order of prefix. The node is in home.
-	blocks  []*held
+	// shards are in order of prefix. The node is in home.
+	shards  []*held
 	home    *held
 	isSmall bool
 	// closed is the last epoch to have closed, and settled the last that ended with a majority's total.
@@ -101,14 +101,14 @@ type Roster struct {
 	identified map[ident.Prefix]identity
 }
 
-// held is a block with what this node knows of its copy.
+// held is a shard with what this node knows of its copy.
 type held struct {
-	block
+	shard
 	// known is the most nodes that the copy has expected since the region's count last fell. falls is how often the count had fallen by then.
 	known, falls int
 	// version is the last epoch in which it agreed with a majority's census, and rolled the last whose whole roll it has seen.
 	version, rolled int64
-	// met is the last epoch in which a rider came from another node of the block. The top of a large region may get none.
+	// met is the last epoch in which a rider came from another node of the shard. The top of a large region may get none.
 	met int64
 	// sawNearlyAll is set if the total of the epoch rolled had nearly all of the region, and the census had the names of the rest.
 	sawNearlyAll bool
@@ -121,10 +121,10 @@ type held struct {
 	obeyed order
 	// present is the close of the last epoch that had any node of its region.
 	present time.Duration
-	// kept is the last epoch in which this node was asked to keep it, and pushed what it last sent to the keepers.
+	// kept is the last epoch in which this node was asked to keep it, and pushed what it last sent to the replicas.
 	kept   int64
 	pushed pushed
-	// guest is the last of the block's own nodes to push to it, if that cannot be reached by its id.
+	// guest is the last of the shard's own nodes to push to it, if that cannot be reached by its id.
 	guest link.Peer
 
 	cached struct {
@@ -163,34 +163,34 @@ func (r *Roster) detail() detail {
 	return 0
 }
 
-// blockOf returns the block that a node is in, by its region's floor.
-func (r *Roster) blockOf(id ident.ID) ident.Prefix {
-	return id.Prefix(BlockDepth(r.of(id.Region).Expected))
+// shardOf returns the shard that a node is in, by its region's floor.
+func (r *Roster) shardOf(id ident.ID) ident.Prefix {
+	return id.Prefix(ShardDepth(r.of(id.Region).Expected))
 }
 
-func (r *Roster) findBlock(p ident.Prefix) (int, bool) {
-	return slices.BinarySearchFunc(r.blocks, p, func(h *held, p ident.Prefix) int { return h.prefix.Compare(p) })
+func (r *Roster) findShard(p ident.Prefix) (int, bool) {
+	return slices.BinarySearchFunc(r.shards, p, func(h *held, p ident.Prefix) int { return h.prefix.Compare(p) })
 }
 
-// copyOf returns the node's copy of a block, or nil.
+// copyOf returns the node's copy of a shard, or nil.
 func (r *Roster) copyOf(p ident.Prefix) *held {
-	if at, found := r.findBlock(p); found {
-		return r.blocks[at]
+	if at, found := r.findShard(p); found {
+		return r.shards[at]
 	}
 	return nil
 }
 
-// hold returns the node's copy of a block, which may be new, and keeps it for long enough to pass news on. It returns nil if there is no room.
+// hold returns the node's copy of a shard, which may be new, and keeps it for long enough to pass news on. It returns nil if there is no room.
 func (r *Roster) hold(p ident.Prefix) *held {
-	at, found := r.findBlock(p)
-	if !found && len(r.blocks) >= maxBlocks {
+	at, found := r.findShard(p)
+	if !found && len(r.shards) >= maxShards {
 		return nil
 	}
 	if !found {
-		h := &held{block: block{prefix: p, epochs: r.host.Epochs, changes: 1}, obeyed: r.of(p.First().Region).order}
-		r.blocks = slices.Insert(r.blocks, at, h)
+		h := &held{shard: shard{prefix: p, epochs: r.host.Epochs, changes: 1}, obeyed: r.of(p.First().Region).order}
+		r.shards = slices.Insert(r.shards, at, h)
 	}
-	h := r.blocks[at]
+	h := r.shards[at]
 	h.kept = max(h.kept, r.closed-keptEpochs+pushEpochs)
 	return h
 }
@@ -234,8 +234,8 @@ func (r *Roster) sight(epoch int64, rolls roll.Book, counted bool) {
 			r.hold(ident.ID{Region: page.Region}.Prefix(ident.RegionDepth))
 		}
 	}
-	for _, h := range r.blocks {
-		// A majority's rolls reach the whole block, so only other blocks need to be told what they say.
+	for _, h := range r.shards {
+		// A majority's rolls reach the whole shard, so only other shards need to be told what they say.
 		tells := r.isSmall || r.settled < epoch-1 && h.version > 0
 		for _, key := range rolls.Of(h.region()).Within(h.prefix) {
 			e := h.sighting(key, epoch)
@@ -273,11 +273,11 @@ func (r *Roster) tallyOf(h *held, epoch int64) tally {
 	if f.Falls != h.falls {
 		most := f.Expected
 		if !h.isWhole() {
-			most = c.tally.expected * 17 / 16 // No census gives a block's share.
+			most = c.tally.expected * 17 / 16 // No census gives a shard's share.
 		}
 		h.falls, h.known = f.Falls, min(h.known, most)
 	}
-	// Newcomers make up for no name that a copy lacks. In a large region another block may lack them.
+	// Newcomers make up for no name that a copy lacks. In a large region another shard may lack them.
 	if h.known = max(h.known, c.before); h.isWhole() && h.known >= places(f.Count) {
 		h.known = max(h.known, c.tally.expected)
 	}
@@ -293,8 +293,8 @@ func (r *Roster) hasAllNames(h *held) bool {
 // lacksOlderNames reports whether a copy that has never been right has too few of the names that its region's floor counts.
 func (r *Roster) lacksOlderNames(h *held) bool { return h.version == 0 && !r.hasAllNames(h) }
 
-// shareOf returns how many of its region's floor a copy must have had. No census gives the size of a large region's block.
-// Three quarters of the mean will do, but by chance a few blocks are smaller. A roll of nearly all of the region shows that.
+// shareOf returns how many of its region's floor a copy must have had. No census gives the size of a large region's shard.
+// Three quarters of the mean will do, but by chance a few shards are smaller. A roll of nearly all of the region shows that.
 func (r *Roster) shareOf(h *held) int {
 	floor := places(r.of(h.region()).Count)
 	switch {
@@ -342,7 +342,7 @@ func (r *Roster) undate() {
 	r.tidy(r.host.Now.Wall, after)
 	r.settled, r.own.announced = min(r.settled, r.closed), false
 	r.redate()
-	for _, h := range r.blocks {
+	for _, h := range r.shards {
 		h.undate(after)
 		if h.version > r.closed || h.obeyed.closed > after {
 			h.version, h.obeyed = 0, order{}
@@ -377,13 +377,13 @@ func (r *Roster) followFloors() {
 	wasSmall := r.isSmall
 	r.isSmall = r.sum > 0 && !r.IsWide() && r.sum <= smallFleet && (r.settled > 0 || r.host.Contacts.RegionSize() <= 2*smallFleet)
 	if wasSmall && r.sum > 2*smallFleet && r.home.version == 0 {
-		r.blocks = []*held{r.home}
+		r.shards = []*held{r.home}
 		for i := range r.home.entries {
 			r.home.entries[i].due *= int64(oneIf(r.home.entries[i].state != up))
 		}
 	}
 	r.reshape()
-	for _, h := range r.blocks {
+	for _, h := range r.shards {
 		f := r.of(h.region())
 		h.lackingSince = f.named * time.Duration(oneIf(f.Lacking > 0 || h.version == 0 && h.known < r.shareOf(h)))
 		r.doubtSaved(h)
@@ -402,13 +402,13 @@ func (r *Roster) keepContacts() {
 	r.host.Contacts.Keep(r.IsWide(), hubs, r.ring)
 }
 
-// reshape splits or widens the node's own block as its region's size asks.
+// reshape splits or widens the node's own shard as its region's size asks.
 func (r *Roster) reshape() {
-	old, prefix := r.home, r.blockOf(r.self)
+	old, prefix := r.home, r.shardOf(r.self)
 	if old.prefix == prefix {
 		return
 	}
-	r.blocks = slices.DeleteFunc(r.blocks, func(h *held) bool { return h == old })
+	r.shards = slices.DeleteFunc(r.shards, func(h *held) bool { return h == old })
 	r.home = r.hold(prefix)
 	r.learn(r.home, old.entries, 0)
 	r.home.trim(old.horizon)

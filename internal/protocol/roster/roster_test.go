@@ -102,7 +102,7 @@ func TestAnExchangeSendsOnlyTheBucketsThatDiffer(t *testing.T) {
 	a.run(time.Second)
 	whole := len(appendEntries(nil, a.home.entries, false))
 	if a.tallyOf(a.home, rigEpoch+2).expected != 498 || b.tallyOf(b.home, rigEpoch+2).expected != 498 || a.home.behind || a.sent+b.sent > whole/4 {
-		t.Errorf("they have %+v and %+v after %d bytes, and a block has %d", a.home.cached, b.home.cached, a.sent+b.sent, whole)
+		t.Errorf("they have %+v and %+v after %d bytes, and a shard has %d", a.home.cached, b.home.cached, a.sent+b.sent, whole)
 	}
 }
 
@@ -170,13 +170,13 @@ func FuzzMessages(f *testing.F) {
 	seed, _ := newPair()
 	seed.see(rigEpoch, keysOf(5))
 	seed.run(time.Second)
-	block := entriesMessage(isLabelled, rigEpoch, seed.partOf(seed.home, asking, 0, rigEpoch, 1), part{prefix: seed.home.prefix, entries: seed.home.entries})
+	shard := entriesMessage(isLabelled, rigEpoch, seed.partOf(seed.home, asking, 0, rigEpoch, 1), part{prefix: seed.home.prefix, entries: seed.home.entries})
 	survey := question{epoch: rigEpoch, survey: &surveyQuestion{last: math.MaxUint32, within: time.Second}}
 	for _, body := range [][]byte{
 		routed{seed.self, 2, seed.peer.host.Link.Self(), link.KindList, survey.append(nil)}.append(nil), new(seed.ownHealth(survey)).append(account{}.append(nil, 1)),
-		block, seed.floorsMessage(wantsReply, nil), seed.AppendOffer(nil, seed.self, rigEpoch, nil, new(Told), false), seed.AppendTrailer(nil, nil),
-		routed{seed.self, 2, seed.host.Link.Self(), link.KindRoster, block}.append(nil),
-		routed{seed.self, 2, seed.peer.host.Link.Self(), link.KindList, question{block: seed.home.prefix, epoch: rigEpoch}.append(nil)}.append(nil),
+		shard, seed.floorsMessage(wantsReply, nil), seed.AppendOffer(nil, seed.self, rigEpoch, nil, new(Told), false), seed.AppendTrailer(nil, nil),
+		routed{seed.self, 2, seed.host.Link.Self(), link.KindRoster, shard}.append(nil),
+		routed{seed.self, 2, seed.peer.host.Link.Self(), link.KindList, question{shard: seed.home.prefix, epoch: rigEpoch}.append(nil)}.append(nil),
 	} {
 		f.Add(body)
 	}
@@ -237,7 +237,7 @@ func TestACopyThatHasMissedTheCauseOfAFallAsksForIt(t *testing.T) {
 }
 
 func TestACopyThatHasMissedStopsInALargeRegionOutranksNoOther(t *testing.T) {
-	current := report{block: ident.ID{}.Prefix(3), tally: tally{expected: 132}, known: 140, version: 5, isHome: true}
+	current := report{shard: ident.ID{}.Prefix(3), tally: tally{expected: 132}, known: 140, version: 5, isHome: true}
 	stale := current
 	stale.expected, stale.known = 137, 142
 	if got := withReport([]report{stale}, current, true); got[0].expected != current.expected {
@@ -305,7 +305,7 @@ func TestASideThatHadLostItsMemoryLowersNoCount(t *testing.T) {
 	g, _ := newPair()
 	g.see(rigEpoch-5, keysOf(500))
 	g.home.version = rigEpoch - 5
-	g.round(rigEpoch).reports = []report{{block: g.home.prefix, tally: tally{expected: 3}, known: 3, version: rigEpoch - 1, isHome: true}}
+	g.round(rigEpoch).reports = []report{{shard: g.home.prefix, tally: tally{expected: 3}, known: 3, version: rigEpoch - 1, isHome: true}}
 	if census := g.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 4}}, nil); census[0].Expected != 500 || census[0].Falls != 0 {
 		t.Errorf("the census is %+v", census)
 	}
@@ -319,7 +319,7 @@ func TestACopyThatHasMissedALeaveDoesNotConfirmItsOwnCount(t *testing.T) {
 	g.home.version, g.home.rolled = rigEpoch-1, rigEpoch
 	heard := []total.Region{{Name: "fra", Counted: 499}}
 	g.Advance(rigEpoch+1, total.NewWithCensus(&summary.Summary{Head: summary.Head{Epoch: rigEpoch, Counted: 499}}, heard, []total.Count{{Name: "fra", Expected: 500}}))
-	g.round(rigEpoch + 1).reports = []report{{block: g.home.prefix, tally: tally{expected: 500}, known: 500, version: rigEpoch, isHome: true}}
+	g.round(rigEpoch + 1).reports = []report{{shard: g.home.prefix, tally: tally{expected: 500}, known: 500, version: rigEpoch, isHome: true}}
 	if census := g.Census(rigEpoch+1, heard, nil); census[0].Expected != 499 {
 		t.Errorf("the census is %+v", census)
 	}
@@ -329,7 +329,7 @@ func TestARevisionAddsNoNewcomerTwice(t *testing.T) {
 	g, _ := newPair()
 	g.see(rigEpoch, keysOf(500))
 	g.list[0].dated = g.closeOf(rigEpoch)
-	g.round(rigEpoch).reports = []report{{block: g.home.prefix, tally: tally{expected: 499, added: 2}, known: 499, version: rigEpoch - 1, isHome: true}}
+	g.round(rigEpoch).reports = []report{{shard: g.home.prefix, tally: tally{expected: 499, added: 2}, known: 499, version: rigEpoch - 1, isHome: true}}
 	if census := g.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 490}}, nil); census[0].Expected != 500 {
 		t.Errorf("the census is %+v", census)
 	}
@@ -359,7 +359,7 @@ func TestASmallFleetsMakerKeepsANodeThatABetterRankedReportLacks(t *testing.T) {
 		g.followFloors()
 		g.see(rigEpoch-int64(oneIf(!isNews)), keysOf(7))
 		g.home.version = rigEpoch - 2
-		g.round(rigEpoch).reports = []report{{block: g.home.prefix, tally: tally{expected: 6}, known: 6 + 4*oneIf(isNews), falls: 1, version: rigEpoch - 1, isHome: true}}
+		g.round(rigEpoch).reports = []report{{shard: g.home.prefix, tally: tally{expected: 6}, known: 6 + 4*oneIf(isNews), falls: 1, version: rigEpoch - 1, isHome: true}}
 		if census := g.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 4}}, nil); census[0].Expected != 7 {
 			t.Errorf("the census is %+v (news: %v)", census, isNews)
 		}
@@ -372,7 +372,7 @@ func TestACopyFromAnOldDiskOutranksNoOther(t *testing.T) {
 	g.followFloors()
 	g.see(rigEpoch-30, keysOf(11))
 	g.learn(g.home, []entry{g.upNow()}, rigEpoch)
-	g.round(rigEpoch).reports = []report{{block: g.home.prefix, tally: tally{expected: 4}, known: 4, version: rigEpoch - 1, isHome: true}}
+	g.round(rigEpoch).reports = []report{{shard: g.home.prefix, tally: tally{expected: 4}, known: 4, version: rigEpoch - 1, isHome: true}}
 	if census := g.Census(rigEpoch, []total.Region{{Name: "fra", Counted: 4}}, nil); census[0].Expected != 4 {
 		t.Errorf("the census is %+v", census)
 	}

@@ -61,8 +61,8 @@ func (r *Roster) AppendTrailer(b []byte, seeds []string) []byte {
 		b = wire.AppendBytes(b, seed)
 	}
 	b = migrate.AppendLedger(b, r.Copied())
-	parts := make([]part, len(r.blocks))
-	for i, h := range r.blocks {
+	parts := make([]part, len(r.shards))
+	for i, h := range r.shards {
 		parts[i] = part{h.prefix, ending, h.entries, []uint32{0}, h.horizon, h.known, h.falls, 0}
 	}
 	b = append(appendFloors(b, r.all(), r.host.Now.Wall), entriesMessage(isLabelled, 0, parts...)...)
@@ -142,7 +142,7 @@ func (r *Roster) Restore(s *Saved, neighbours []ident.ID, savedAt time.Duration)
 			r.home.put(entry{key: key, stamp: millis(savedAt) - time.Millisecond}, 0)
 		}
 	}
-	for _, h := range r.blocks {
+	for _, h := range r.shards {
 		h.savedAt, h.savedWith = millis(savedAt), r.of(h.region()).Fingerprint
 	}
 	r.undate()

@@ -8,7 +8,7 @@ import (
 	"peerstat/internal/base/clock"
 )
 
-// standing is what a block makes of one node in an epoch.
+// standing is what a shard makes of one node in an epoch.
 type standing uint8
 
 const (
@@ -28,13 +28,13 @@ const (
 func (s standing) isExpected() bool { return s >= isMember }
 
 // standings returns the standing of each entry in an epoch. Expected, departed and missing are all read from them.
-func (b *block) standings(epoch int64) []standing {
+func (b *shard) standings(epoch int64) []standing {
 	all, _ := b.standingsAndSpares(epoch, clock.Never)
 	return all
 }
 
 // standingsAndSpares also returns the first epochs of the newcomers from some time on that have replaced no stop.
-func (b *block) standingsAndSpares(epoch int64, from time.Duration) (all []standing, spares []int64) {
+func (b *shard) standingsAndSpares(epoch int64, from time.Duration) (all []standing, spares []int64) {
 	all, closed := make([]standing, len(b.entries)), b.closeOf(epoch)
 	var stops, silent []int
 	for i := range b.entries {
@@ -64,7 +64,7 @@ func (b *block) standingsAndSpares(epoch int64, from time.Duration) (all []stand
 
 // replace lets each newcomer take over from one node that went before it came: the first to stop of those that were
 // still expected then, or else the first of the departed, or else the first to fall silent. Only the silent stay expected.
-func (b *block) replace(all []standing, stops, silent []int, from, closed time.Duration) (spares []int64) {
+func (b *shard) replace(all []standing, stops, silent []int, from, closed time.Duration) (spares []int64) {
 	wentIn := func(i int) int64 { return b.epochOf(b.entries[i].stamp) }
 	byStamp := func(i, j int) int { return cmp.Compare(b.entries[i].stamp, b.entries[j].stamp) }
 	slices.SortStableFunc(stops, byStamp)
@@ -113,7 +113,7 @@ type tally struct {
 	expected, stopped, relieved, departed, replaced, added, newest, fingerprint int
 	// isInferred is set if all that shows an added node is that the copy has as many names as its floor, and another fingerprint.
 	isInferred bool
-	// turnover is only for the blocks of a large region that has lately had stops.
+	// turnover is only for the shards of a large region that has lately had stops.
 	turnover turnover
 }
 
@@ -132,7 +132,7 @@ func (t tally) plus(more tally) tally {
 	return t
 }
 
-// net lets the spare newcomers of a large region's blocks take over from the nodes that have stopped in the others.
+// net lets the spare newcomers of a large region's shards take over from the nodes that have stopped in the others.
 func (t tally) net() tally {
 	departed, stopped := t.turnover.pair()
 	departed, stopped = min(departed, t.departed), min(stopped, t.stopped)
@@ -141,7 +141,7 @@ func (t tally) net() tally {
 	return t
 }
 
-func (b *block) tally(epoch int64, sparesFrom time.Duration) tally {
+func (b *shard) tally(epoch int64, sparesFrom time.Duration) tally {
 	all, spares := b.standingsAndSpares(epoch, sparesFrom)
 	var t tally
 	var changes []change
@@ -164,7 +164,7 @@ func (b *block) tally(epoch int64, sparesFrom time.Duration) tally {
 
 // against splits a number of expected nodes into those that surely were there at an earlier close, and those added since.
 // Nodes that were already running when the copy first saw them may be either, and are in neither count.
-func (b *block) against(expected int, closed time.Duration) (before, added int) {
+func (b *shard) against(expected int, closed time.Duration) (before, added int) {
 	var started, ran, unsure int
 	for i := range b.entries {
 		switch e := &b.entries[i]; {
@@ -185,7 +185,7 @@ func (b *block) against(expected int, closed time.Duration) (before, added int) 
 }
 
 // undated returns how many nodes the copy first saw after a close, which may have been there before.
-func (b *block) undated(closed time.Duration) (n int) {
+func (b *shard) undated(closed time.Duration) (n int) {
 	for i := range b.entries {
 		n += oneIf(b.entries[i].since >= closed && b.entries[i].basis != firstStart)
 	}
@@ -193,7 +193,7 @@ func (b *block) undated(closed time.Duration) (n int) {
 }
 
 // backSince returns how many nodes may have come back after an epoch. Their entries no longer show that they had gone.
-func (b *block) backSince(epoch int64) (n int) {
+func (b *shard) backSince(epoch int64) (n int) {
 	for i, closed := 0, b.closeOf(epoch); i < len(b.entries); i++ {
 		e := &b.entries[i]
 		n += oneIf(e.stamp > closed && max(e.since, e.counted) < closed)
@@ -201,12 +201,12 @@ func (b *block) backSince(epoch int64) (n int) {
 	return n
 }
 
-// startedAfter reports whether any of the block's processes is known to have started after a close.
-func (b *block) startedAfter(closed time.Duration) bool {
+// startedAfter reports whether any of the shard's processes is known to have started after a close.
+func (b *shard) startedAfter(closed time.Duration) bool {
 	return slices.ContainsFunc(b.entries, func(e entry) bool { return e.label != nil && e.label.Started > closed })
 }
 
 // hasWordSince reports whether any entry is later than the roll of the epoch that has some close, as that of a restart would be.
-func (b *block) hasWordSince(closed time.Duration) bool {
+func (b *shard) hasWordSince(closed time.Duration) bool {
 	return slices.ContainsFunc(b.entries, func(e entry) bool { return e.stamp > closed-b.epochs.Length+time.Millisecond })
 }

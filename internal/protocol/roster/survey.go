@@ -138,14 +138,14 @@ func (s *survey) serves(filter Query) bool {
 
 // joinSurvey calls done once with the health of the nodes in a question's scope.
 func (r *Roster) joinSurvey(asker ident.ID, q question, done func(*Health)) {
-	all := scope{q.block, q.survey.first, q.survey.last}
+	all := scope{q.shard, q.survey.first, q.survey.last}
 	// A guest that has moved may be asked by both its hosts.
 	isTaken := !r.host.Link.Self().Reachable() && slices.ContainsFunc(r.queries.surveys, func(s *survey) bool {
 		return s.survey.id == q.survey.id && s.asker != asker
 	})
 	// The contacts that are tried in turn for one share may all have got the question.
 	same := slices.IndexFunc(r.queries.surveys, func(s *survey) bool {
-		return s.survey.id == q.survey.id && scope{s.block, s.survey.first, s.survey.last} == all
+		return s.survey.id == q.survey.id && scope{s.shard, s.survey.first, s.survey.last} == all
 	})
 	if !isTaken && same >= 0 && r.queries.surveys[same].await(done) {
 		return
@@ -264,7 +264,7 @@ func (r *Roster) candidates(contacts []member.Contact, within scope) (likely, do
 			continue
 		}
 		var known entry
-		if h := r.copyOf(r.blockOf(c.ID)); h != nil && r.isShared(h) {
+		if h := r.copyOf(r.shardOf(c.ID)); h != nil && r.isShared(h) {
 			known, _ = h.get(roll.KeyOf(c.ID, true))
 		}
 		isRunning := known.key != 0 && known.state == up || known.key == 0 && c.ID.Region != r.self.Region && r.of(c.ID.Region).Expected > 0
@@ -334,7 +334,7 @@ func (r *Roster) askShare(s *survey, o *share) {
 	to, q, part := o.untried[0], s.question, *s.survey
 	margin := cmp.Or(homeMargin*time.Duration(oneIf(to.ID.Region == r.self.Region)), farMargin)
 	part.first, part.last, part.within = o.first, o.last, max(s.dueAt-r.now()-margin, 0)
-	q.block, q.survey = o.cluster, &part
+	q.shard, q.survey = o.cluster, &part
 	body := r.ask(&o.asked, q, func(a account) {
 		r.hangUp(&o.asked)
 		s.health.add(a.health)
@@ -397,7 +397,7 @@ func (r *Roster) noteAdrift(o *share, w link.Welcome) {
 		return n.name != ""
 	}
 	if node := w.From.ID.Prefix(ident.RangeDepth); !take(r.labelOf(node)) {
-		r.askKeepers(&o.asked, node, take)
+		r.askReplicas(&o.asked, node, take)
 		o.givenUpAt = r.now() + callLasts
 	}
 	o.adrift = append(o.adrift, n)

@@ -7,7 +7,7 @@ import (
 	"peerstat/internal/base/wire"
 )
 
-// In a region of several blocks, a newcomer is seldom in the block of the node that it replaces. So each block reports
+// In a region of several shards, a newcomer is seldom in the shard of the node that it replaces. So each shard reports
 // the stops and the newcomers that it could not pair, with their ages, and the maker pairs those of the whole region.
 
 // changeKind is in the order in which changes of one epoch are paired. Numbers are part of the wire format.
@@ -20,7 +20,7 @@ const (
 )
 
 const (
-	// maxChanges bounds those of a block's report. Beyond it, older ones of a kind share the age of the next.
+	// maxChanges bounds those of a shard's report. Beyond it, older ones of a kind share the age of the next.
 	maxChanges = 32
 	// maxChangeAge is in epochs, and more than any entry is remembered for.
 	maxChangeAge = 1 << 16
@@ -71,7 +71,7 @@ func (t turnover) changes() (changes []change) {
 	return changes
 }
 
-// pair lets each newcomer take over from a node that went no later than it came, as block.replace does.
+// pair lets each newcomer take over from a node that went no later than it came, as shard.replace does.
 // It returns how many of the departed and of the stopped nodes have been replaced.
 func (t turnover) pair() (departed, stopped int) {
 	var gone []change

@@ -2,7 +2,7 @@ package roster
 
 import "testing"
 
-// The region's stops begin with b, in another block. One newcomer takes its place, and the other came before d stopped.
+// The region's stops begin with b, in another shard. One newcomer takes its place, and the other came before d stopped.
 func TestANewcomerToALargeRegionDoesNotTakeOverFromALaterStop(t *testing.T) {
 	first, second := tell(t, "ab"), tell(t, "cd")
 	stopsBegan := first.closeOf(first.epoch - 1)

@@ -8,7 +8,7 @@ import (
 )
 
 // unheard is what a node that has been away has yet to hear of the fleet. The nodes that it remembers as running may have run on without it.
-// A large fleet is never all in one total, so each needs to be heard only once. The node watches for the names of its own block,
+// A large fleet is never all in one total, so each needs to be heard only once. The node watches for the names of its own shard,
 // and for nearly all of each region that it knows, whose own nodes watch for the rest.
 type unheard struct {
 	// since is when the watch began, or zero if there is none.

@@ -32,7 +32,7 @@ func (r *Roster) Vacant(epoch int64, earlier ident.Ranges) (ids ident.Ranges, wa
 	return r.VacantAround(r.self, epoch, earlier)
 }
 
-// VacantAround is Vacant for any node of this one's block.
+// VacantAround is Vacant for any node of this one's shard.
 func (r *Roster) VacantAround(id ident.ID, epoch int64, earlier ident.Ranges) (ids ident.Ranges, waits bool) {
 	ids = ident.Ranges{{}}.Minus(id.Range())
 	var farEnd ident.Ranges
@@ -53,7 +53,7 @@ func (r *Roster) VacantAround(id ident.ID, epoch int64, earlier ident.Ranges) (i
 	return ids.Union(farEnd), waits
 }
 
-// hasLapsed reports whether an id would be in the node's own block, and no entry has it.
+// hasLapsed reports whether an id would be in the node's own shard, and no entry has it.
 func (r *Roster) hasLapsed(id ident.ID) bool {
 	ids := id.Range()
 	return r.home.prefix.Has(id) && !ids.Has(r.self) &&

@@ -65,7 +65,7 @@ func (r *Roster) dropDistant() {
 	r.ring = ringAround(self, known)
 	r.list = slices.DeleteFunc(r.list, func(f floor) bool {
 		isNear := len(r.ring) < 2*reach || f.id-self <= r.ring[2*reach-2]-self || self-f.id <= self-r.ring[2*reach-1]
-		isHeld := slices.ContainsFunc(r.blocks, func(h *held) bool { return h.region() == f.id })
+		isHeld := slices.ContainsFunc(r.shards, func(h *held) bool { return h.region() == f.id })
 		return !isNear && !isHeld && !f.isAhead && !slices.Contains(r.hubs, f.id)
 	})
 }
@@ -103,7 +103,7 @@ func (r *Roster) noteOwnFloors(o *round) {
 		if o.hasTotal && f.changed > r.closeOf(o.epoch) {
 			continue // A later epoch's total has brought it.
 		}
-		if !r.IsWide() || f.dated >= r.fleet.dated || f.isAhead || r.copyOf(r.blockOf(ident.ID{Region: f.id, Node: r.self.Node})) != nil {
+		if !r.IsWide() || f.dated >= r.fleet.dated || f.isAhead || r.copyOf(r.shardOf(ident.ID{Region: f.id, Node: r.self.Node})) != nil {
 			r.noteFloor(o, f)
 		}
 	}
@@ -174,7 +174,7 @@ func (r *Roster) leastOfFleet(v *view, earlier []total.Region) []total.Region {
 
 // follows reports whether the node keeps a region's floor already, or a copy that needs it.
 func (r *Roster) follows(region uint32) bool {
-	return r.of(region).Name != "" || slices.ContainsFunc(r.blocks, func(h *held) bool { return h.region() == region })
+	return r.of(region).Name != "" || slices.ContainsFunc(r.shards, func(h *held) bool { return h.region() == region })
 }
 
 // span is a part of the ring, by how far it reaches below and above a region, and how many others it has.

@@ -41,7 +41,7 @@ func (s *Store) chunkOf(l *layer, c chunk) *layer {
 	if at := slices.IndexFunc(l.chunks, func(part *layer) bool { return part.chunk == c }); at >= 0 {
 		return l.chunks[at]
 	}
-	part := &layer{stripe: l.stripe, digest: l.digest, root: l.root, from: l.from, most: l.most / int(c.count()), whole: l, chunk: c}
+	part := &layer{shard: l.shard, digest: l.digest, root: l.root, from: l.from, most: l.most / int(c.count()), whole: l, chunk: c}
 	l.chunks = append(l.chunks, part)
 	s.fillChunks(l)
 	return part

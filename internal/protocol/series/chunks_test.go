@@ -67,7 +67,7 @@ func TestAWrongChunkIsDroppedAndFetchedAgain(t *testing.T) {
 		t.Error("the next read did not fetch the layer again")
 	}
 	reader.Step(testEpoch + decodedEpochs + 1)
-	if held := l.stripe.epoch.held; held != len(l.piece(everything).message) {
+	if held := l.shard.epoch.held; held != len(l.piece(everything).message) {
 		t.Errorf("an old epoch holds %d bytes, for a layer of %d", held, len(s.layer.Encoded))
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// Held returns those of a stripe's layers that the node has whole.
+// Held returns those of a shard's layers that the node has whole.
 func (s *Store) Held(epoch int64, lane engine.Lane) (layers [][]byte) {
-	if st := s.epoch(epoch).stripe(lane); st != nil {
+	if st := s.epoch(epoch).shard(lane); st != nil {
 		for _, l := range st.layers {
 			if p := l.piece(everything); p != nil {
 				layers = append(layers, p.encoded)
@@ -20,9 +20,9 @@ func (s *Store) Held(epoch int64, lane engine.Lane) (layers [][]byte) {
 	return layers
 }
 
-// Readers returns the peers that the node has served whole layers of a stripe, those with the most bytes first. Bytes that are on their way count half.
+// Readers returns the peers that the node has served whole layers of a shard, those with the most bytes first. Bytes that are on their way count half.
 func (s *Store) Readers(epoch int64, lane engine.Lane) (peers []link.Peer) {
-	st, bytes := s.epoch(epoch).stripe(lane), map[link.Peer]int{}
+	st, bytes := s.epoch(epoch).shard(lane), map[link.Peer]int{}
 	if st == nil {
 		return nil
 	}

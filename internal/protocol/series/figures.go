@@ -11,25 +11,25 @@ import (
 
 // Figures is the summaries that hold some selected metrics. It is immutable and safe to share.
 type Figures struct {
-	// Summaries are the headline's and then those of stripes. Each says whom it counts.
+	// Summaries are the headline's and then those of shards. Each says whom it counts.
 	// They may hold metrics that were not selected. A metric is taken from the first that holds it.
 	Summaries []*summary.Summary
 	// Selected are the names that were asked for. None means all.
 	Selected []string
-	// Layers are the digests of those that a Store has added the stripes up from. A recount may count the same nodes, and have others.
+	// Layers are the digests of those that a Store has added the shards up from. A recount may count the same nodes, and have others.
 	Layers []uint64
 
 	gaps []gap
 }
 
-// gap is a metric that counted nodes may have reported, and that is absent from a stripe which counts other nodes.
-// It is given as a metric of that stripe with no readings, since leaving it out would say that nobody reported it.
+// gap is a metric that counted nodes may have reported, and that is absent from a shard which counts other nodes.
+// It is given as a metric of that shard with no readings, since leaving it out would say that nobody reported it.
 type gap struct {
 	metric *summary.Metric
-	stripe *summary.Summary
+	shard  *summary.Summary
 }
 
-// FiguresOf returns the figures in a headline and in one summary for each stripe that the selection needs, in order.
+// FiguresOf returns the figures in a headline and in one summary for each shard that the selection needs, in order.
 func FiguresOf(summaries []*summary.Summary, selected []string) Figures {
 	f := Figures{Summaries: summaries, Selected: selected}
 	if len(summaries) < 2 || summaries[0].Epochs > 0 {
@@ -45,20 +45,20 @@ func FiguresOf(summaries []*summary.Summary, selected []string) Figures {
 	return f
 }
 
-// noteGaps takes the summary of what a mask selects from stripe i of n.
-func (f *Figures) noteGaps(stripe *summary.Summary, i, n int, m mask) {
+// noteGaps takes the summary of what a mask selects from shard i of n.
+func (f *Figures) noteGaps(shard *summary.Summary, i, n int, m mask) {
 	headline := f.Summaries[0]
-	if stripe == nil || stripe.Fingerprint == headline.Fingerprint {
+	if shard == nil || shard.Fingerprint == headline.Fingerprint {
 		return
 	}
 	for _, name := range f.Selected {
-		if summary.StripeOf(name, n) != i || !m.covers(bucketOf(name)) ||
-			slices.ContainsFunc(kinds, func(k summary.Kind) bool { return stripe.Metric(k, name) != nil }) {
+		if summary.ShardOf(name, n) != i || !m.covers(bucketOf(name)) ||
+			slices.ContainsFunc(kinds, func(k summary.Kind) bool { return shard.Metric(k, name) != nil }) {
 			continue
 		}
 		for _, kind := range kinds {
-			if key := (summary.Key{Kind: kind, Name: name}); headline.Locate(key) == summary.InStripe {
-				f.gaps = append(f.gaps, gap{&summary.Metric{Key: key}, stripe})
+			if key := (summary.Key{Kind: kind, Name: name}); headline.Locate(key) == summary.InSeriesShard {
+				f.gaps = append(f.gaps, gap{&summary.Metric{Key: key}, shard})
 			}
 		}
 	}
@@ -79,7 +79,7 @@ func (f Figures) Metric(kind summary.Kind, name string) (*summary.Metric, *summa
 	}
 	for _, g := range f.gaps {
 		if g.metric.Kind == kind && g.metric.Name == name {
-			return g.metric, g.stripe
+			return g.metric, g.shard
 		}
 	}
 	return nil, nil

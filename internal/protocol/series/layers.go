@@ -8,7 +8,7 @@ import (
 	"peerstat/internal/protocol/engine"
 )
 
-// taker waits for a stripe's layers as they are encoded.
+// taker waits for a shard's layers as they are encoded.
 type taker struct {
 	epoch int64
 	lane  engine.Lane
@@ -17,18 +17,18 @@ type taker struct {
 	done  func(engine.Outline, [][]byte)
 }
 
-// Outline returns a stripe's best total, which counts nobody if none has come.
+// Outline returns a shard's best total, which counts nobody if none has come.
 func (s *Store) Outline(epoch int64, lane engine.Lane) engine.Outline {
-	if st := s.epoch(epoch).stripe(lane); st != nil {
+	if st := s.epoch(epoch).shard(lane); st != nil {
 		return st.outline
 	}
 	return engine.Outline{}
 }
 
-// Layers returns the encoded layers of a stripe's best total, or nil unless all are here.
+// Layers returns the encoded layers of a shard's best total, or nil unless all are here.
 // They have at least the named metrics, or all if there are no names.
 func (s *Store) Layers(epoch int64, lane engine.Lane, names []string, effort Effort) (layers [][]byte) {
-	st, m := s.epoch(epoch).stripe(lane), everything
+	st, m := s.epoch(epoch).shard(lane), everything
 	if !st.outlined() {
 		return nil
 	}

@@ -32,7 +32,7 @@ type mask uint64
 
 const everything = ^mask(0)
 
-// bucketOf uses other bits of a name than its stripe does.
+// bucketOf uses other bits of a name than its shard does.
 func bucketOf(name string) mask { return 1 << (xxhash.Sum64String("bucket "+name) % 64) }
 
 func (m mask) covers(other mask) bool { return other&^m == 0 }

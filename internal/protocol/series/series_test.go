@@ -59,7 +59,7 @@ func (*peer) Silent(link.Peer)                             {}
 func (*peer) Timed(ident.ID, time.Duration, time.Duration) {}
 func (*peer) Relay(link.Peer, bool) (link.Peer, bool)      { return link.Peer{}, false }
 
-// newStar makes one stripe of these metrics, each with so many series.
+// newStar makes one shard of these metrics, each with so many series.
 func newStar(t testing.TB, peers, values int, metrics ...string) *star {
 	var r summary.Readings
 	for v := range values {
@@ -75,13 +75,13 @@ func newStar(t testing.TB, peers, values int, metrics ...string) *star {
 	own := r.Freeze(summary.Origin{ID: ident.Of("fra", "a"), Name: "a", Epoch: testEpoch})
 	encoded := own.Append(nil)
 	s := &star{t: t, now: clock.Time{Wall: time.Hour}, headline: own.Headline(summary.Names{})}
-	s.layer = engine.Layer{Epoch: testEpoch, Lane: engine.Stripe(0, 1), Digest: xxhash.Sum64(encoded), Encoded: encoded}
+	s.layer = engine.Layer{Epoch: testEpoch, Lane: engine.SeriesShard(0, 1), Digest: xxhash.Sum64(encoded), Encoded: encoded}
 	for i := range peers {
 		p := &peer{star: s}
 		self := link.Peer{ID: ident.Of(fmt.Sprint("region", i), "n"), Addr: link.AddrOf(netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)))}
 		p.Store = New(Host{
 			Now: &s.now, Link: link.New(self, 1, time.Second, &s.now, p),
-			Abroad: func() (link.Peer, bool) { return link.Peer{}, false }, AskHolders: func(int64, engine.Lane) {},
+			Abroad: func() (link.Peer, bool) { return link.Peer{}, false }, AskReplicas: func(int64, engine.Lane) {},
 			Offload: func(job, done func()) { job(); done() }, Recount: func(int64, engine.Lane) { p.recounts++ },
 		})
 		s.peers = append(s.peers, p)
@@ -99,7 +99,7 @@ func (s *star) outline(fingerprint uint64) engine.Outline {
 }
 
 // read has the peers ask for metrics, and returns how many hold them after some time.
-func (s *star) read(peers []*peer, wait time.Duration, metrics ...string) (holders int) {
+func (s *star) read(peers []*peer, wait time.Duration, metrics ...string) (replicas int) {
 	for _, p := range peers {
 		p.Figures(s.headline, metrics, Follow)
 	}
@@ -117,7 +117,7 @@ func (s *star) read(peers []*peer, wait time.Duration, metrics ...string) (holde
 	}
 	for _, p := range peers {
 		if f, state := p.Figures(s.headline, metrics, Peek); state == Current {
-			holders++
+			replicas++
 			for _, name := range metrics {
 				if m, _ := f.Metric(summary.Counter, name); m == nil || len(m.Series) == 0 {
 					s.t.Errorf("%s is not among the figures", name)
@@ -125,7 +125,7 @@ func (s *star) read(peers []*peer, wait time.Duration, metrics ...string) (holde
 			}
 		}
 	}
-	return holders
+	return replicas
 }
 
 func TestAReaderIsSentOnlyTheMetricsThatItWants(t *testing.T) {
@@ -142,7 +142,7 @@ func TestAReaderIsSentOnlyTheMetricsThatItWants(t *testing.T) {
 	}
 }
 
-func TestAStripesOnlyMetricIsServed(t *testing.T) {
+func TestAShardsOnlyMetricIsServed(t *testing.T) {
 	s := newStar(t, 2, 1000, "a")
 	if s.peers[0].Layered(s.layer); s.read(s.peers[1:], time.Second, "a") != 1 {
 		t.Error("it did not come")
@@ -178,10 +178,10 @@ func TestOnlyALongLayerIsWorthANotice(t *testing.T) {
 func TestReadersShareTheSending(t *testing.T) {
 	s := newStar(t, 60, 4000, "a")
 	s.peers[0].Layered(s.layer)
-	holders := s.read(s.peers[1:], time.Second)
+	replicas := s.read(s.peers[1:], time.Second)
 	busiest := slices.MaxFunc(s.peers, func(a, b *peer) int { return a.sent - b.sent }).sent
-	if holders != 59 || busiest > budget*12/10 || 59*len(s.layer.Encoded) < 3*budget {
-		t.Errorf("%d of 59 hold a layer of %d bytes, and one node sent %d", holders, len(s.layer.Encoded), busiest)
+	if replicas != 59 || busiest > budget*12/10 || 59*len(s.layer.Encoded) < 3*budget {
+		t.Errorf("%d of 59 hold a layer of %d bytes, and one node sent %d", replicas, len(s.layer.Encoded), busiest)
 	}
 }
 
@@ -223,24 +223,24 @@ func TestALayerThatNobodyHoldsIsCountedAfresh(t *testing.T) {
 
 func TestHistoryHasNoNodeAskForARecountOfWhatMayStillBeHad(t *testing.T) {
 	s := newStar(t, 2, 10, "a")
-	root, holder := s.peers[0], s.peers[1]
+	root, replica := s.peers[0], s.peers[1]
 	root.Layered(s.layer)
 	root.mute = true
-	holder.Layers(testEpoch, s.layer.Lane, nil, Spare)
-	if s.read(nil, 10*time.Second); root.sent == 0 || root.recounts+holder.recounts > 0 {
+	replica.Layers(testEpoch, s.layer.Lane, nil, Spare)
+	if s.read(nil, 10*time.Second); root.sent == 0 || root.recounts+replica.recounts > 0 {
 		t.Error("the silent root was not asked, or a recount was")
 	}
-	if s.read(s.peers[1:], 5*time.Second); holder.recounts == 0 {
+	if s.read(s.peers[1:], 5*time.Second); replica.recounts == 0 {
 		t.Error("a reader that came later had no recount")
 	}
 
 	s = newStar(t, 2, 10, "a")
-	root, holder = s.peers[0], s.peers[1]
-	holder.Layers(testEpoch, s.layer.Lane, nil, Spare)
+	root, replica = s.peers[0], s.peers[1]
+	replica.Layers(testEpoch, s.layer.Lane, nil, Spare)
 	s.read(nil, 1500*time.Millisecond)
 	root.Take(testEpoch, s.layer.Lane, [][]byte{s.layer.Encoded})
-	if s.read(nil, 5*time.Second); holder.Layers(testEpoch, s.layer.Lane, nil, Peek) == nil || root.recounts+holder.recounts > 0 {
-		t.Error("a layer that a new root got from its holders was not served, or a recount was asked for")
+	if s.read(nil, 5*time.Second); replica.Layers(testEpoch, s.layer.Lane, nil, Peek) == nil || root.recounts+replica.recounts > 0 {
+		t.Error("a layer that a new root got from its replicas was not served, or a recount was asked for")
 	}
 }
 
@@ -253,27 +253,27 @@ func TestHistoryHasALayerThatIsGoneCountedAfresh(t *testing.T) {
 	s.peers[0].Store = New(s.peers[0].host) // It has not had the outline.
 	s.peers[1].Layers(testEpoch, s.layer.Lane, nil, Spare)
 	if s.read(nil, 3*time.Second); s.peers[1].recounts == 0 {
-		t.Error("a holder that is refused asked for no recount")
+		t.Error("a replica that is refused asked for no recount")
 	}
 }
 
 func TestThePlanFollowsTheSizeWithoutSwinging(t *testing.T) {
-	plan := Plan{Stripes: 1}
+	plan := Plan{Shards: 1}
 	var got []int
 	for epoch, size := range []int{10, 140, 390, 410, 590, 140, 610, 1e6, 90, 0} {
-		outlines := make([]engine.Outline, plan.Stripes)
+		outlines := make([]engine.Outline, plan.Shards)
 		outlines[0] = engine.Outline{Epoch: int64(epoch), Size: 3 * size, Largest: size}
 		for i := range outlines {
 			outlines[i].Counted = 2
 		}
 		plan.Measure(outlines, 3, 100)
-		got = append(got, plan.Stripes)
+		got = append(got, plan.Shards)
 	}
-	if want := []int{1, 1, 4, 4, 4, 4, 8, engine.MaxStripes, 1, 1}; !slices.Equal(got, want) {
+	if want := []int{1, 1, 4, 4, 4, 4, 8, engine.MaxSeriesShards, 1, 1}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
-	if plan.Headline(&total.Total{Epoch: 20, Counted: 2, Expected: 3}); plan.Stripes != 0 {
-		t.Error("stripes are planned after a total that has none")
+	if plan.Headline(&total.Total{Epoch: 20, Counted: 2, Expected: 3}); plan.Shards != 0 {
+		t.Error("shards are planned after a total that has none")
 	}
 }
 
@@ -281,9 +281,9 @@ func TestAMinorityOnlyRaisesThePlan(t *testing.T) {
 	var plan Plan
 	var got []int
 	for epoch, size := range []int{390, 10, 790} {
-		plan.Headline(&total.Total{Epoch: int64(epoch), Counted: 1, Expected: 3, Stripes: 1 - epoch%2})
+		plan.Headline(&total.Total{Epoch: int64(epoch), Counted: 1, Expected: 3, SeriesShards: 1 - epoch%2})
 		plan.Measure([]engine.Outline{{Epoch: int64(epoch), Counted: 1, Size: size, Largest: size}}, 3, 100)
-		got = append(got, plan.Stripes)
+		got = append(got, plan.Shards)
 	}
 	if want := []int{4, 4, 8}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
@@ -305,13 +305,13 @@ func FuzzHandle(f *testing.F) {
 	})
 }
 
-func TestAMetricThatAStripeOfOtherNodesLacksIsNotLeftOut(t *testing.T) {
+func TestAMetricThatAShardOfOtherNodesLacksIsNotLeftOut(t *testing.T) {
 	s := newStar(t, 1, 3, "a", "rare")
 	whole, _ := summary.Decode(s.layer.Encoded)
 	lacking := whole.Select(func(k summary.Key) bool { return k.Name == "a" })
 	names := func() (found []string) {
-		for m, holder := range FiguresOf([]*summary.Summary{s.headline, lacking}, []string{"a", "rare", "unknown"}).Metrics() {
-			found = append(found, fmt.Sprint(m.Name, " ", m.Nodes, " ", holder == lacking))
+		for m, replica := range FiguresOf([]*summary.Summary{s.headline, lacking}, []string{"a", "rare", "unknown"}).Metrics() {
+			found = append(found, fmt.Sprint(m.Name, " ", m.Nodes, " ", replica == lacking))
 		}
 		return found
 	}
@@ -332,7 +332,7 @@ func TestATotalOfNoNodeGivesNoFigures(t *testing.T) {
 	o.Counted = 0
 	s.peers[0].Layered(s.layer)
 	s.peers[0].Outlined(o)
-	if holders := s.read(s.peers, 2*DoubtShort); holders > 0 {
-		t.Error("a stripe that counts no node was read for a headline that counts one")
+	if replicas := s.read(s.peers, 2*DoubtShort); replicas > 0 {
+		t.Error("a shard that counts no node was read for a headline that counts one")
 	}
 }

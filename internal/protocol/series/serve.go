@@ -68,11 +68,11 @@ type passed struct {
 
 func (s *Store) takeRequest(from link.Peer, q request) {
 	l := s.find(q.key)
-	if l == nil || q.reader == s.self() || q.hops >= maxHops || len(l.stripe.epoch.handled) >= maxRequests {
+	if l == nil || q.reader == s.self() || q.hops >= maxHops || len(l.shard.epoch.handled) >= maxRequests {
 		s.notify(q, false)
 		return
 	}
-	e, id := l.stripe.epoch, requestID{q.reader.Addr, q.id, q.hops}
+	e, id := l.shard.epoch, requestID{q.reader.Addr, q.id, q.hops}
 	if _, again := e.handled[id]; again {
 		return
 	}
@@ -149,7 +149,7 @@ func (s *Store) swamped(l *layer, q request) bool {
 
 func (l *layer) affords(q request) bool {
 	served, cost := l.served(q), l.cost(q.mask)
-	spent, cheap := l.stripe.epoch.spent+cost, (served+1)*cost <= layerBudget
+	spent, cheap := l.shard.epoch.spent+cost, (served+1)*cost <= layerBudget
 	return served < leastServed || served < usuallyServed && spent <= budget || cheap && spent <= 2*budget || q.mode == held && spent <= retryBudget
 }
 
@@ -251,7 +251,7 @@ func (s *Store) promise(l *layer, q request) {
 		return
 	}
 	c := &client{request: q, layer: l, charged: l.cost(q.mask), since: s.now(), noticeAt: s.now() + noticeGap}
-	l.stripe.epoch.spent += c.charged
+	l.shard.epoch.spent += c.charged
 	l.remember(q, true)
 	s.clients = append(s.clients, c)
 	s.serve(l)
@@ -266,7 +266,7 @@ func (s *Store) serve(l *layer) {
 		switch p := l.piece(c.mask); {
 		case p == nil:
 		case p.mask == c.mask || len(p.encoded) <= cutAbove:
-			l.stripe.epoch.spent += len(p.message) + requestCost - c.charged
+			l.shard.epoch.spent += len(p.message) + requestCost - c.charged
 			c.charged, c.short = len(p.message)+requestCost, len(p.message) <= link.MaxBody
 			c.transfer = s.host.Link.Deliver(c.reader, link.KindLayer, p.message, link.Bulk, c.since+fetchFor)
 			if l.whole != nil {
@@ -304,8 +304,8 @@ func (p *piece) decode(m mask) (*summary.Summary, error) {
 	return decoded.Select(func(k summary.Key) bool { return m.covers(bucketOf(k.Name)) }), nil
 }
 
-// overtaken reports whether a stripe's best total is one without the layer.
-func (s *Store) overtaken(l *layer) bool { return l.stripe.outlined() && !s.current(l) }
+// overtaken reports whether a shard's best total is one without the layer.
+func (s *Store) overtaken(l *layer) bool { return l.shard.outlined() && !s.current(l) }
 
 func (s *Store) stepClients() time.Duration {
 	now, next := s.now(), clock.Never
@@ -313,7 +313,7 @@ func (s *Store) stepClients() time.Duration {
 		if !c.transfer.Acked() && s.overtaken(c.layer) {
 			// Two roots have made different totals, and the reader will soon want the other.
 			c.transfer.Cancel()
-			c.layer.stripe.epoch.spent -= c.charged / 2
+			c.layer.shard.epoch.spent -= c.charged / 2
 			return true
 		}
 		return c.transfer.Acked() || now >= c.since+fetchFor ||

@@ -10,7 +10,7 @@ import (
 	"peerstat/internal/protocol/engine"
 )
 
-// DoubtShort is how long a stripe that counts far fewer nodes than the headline must stand before it is read. It is usually overtaken.
+// DoubtShort is how long a shard that counts far fewer nodes than the headline must stand before it is read. It is usually overtaken.
 const DoubtShort = 2 * time.Second
 
 // State says how much of a selection a Store holds.
@@ -18,7 +18,7 @@ type State uint8
 
 // The states, from worst to best.
 const (
-	// Unknown is for a selection that needs a stripe of which no total has come.
+	// Unknown is for a selection that needs a shard of which no total has come.
 	Unknown State = iota
 	// Absent is for one whose figures are not here.
 	Absent
@@ -33,7 +33,7 @@ type Effort uint8
 const (
 	// Peek fetches nothing.
 	Peek Effort = iota
-	// Spare fetches layers for history. It is slower than a reader to have a stripe counted afresh. Only Layers takes it.
+	// Spare fetches layers for history. It is slower than a reader to have a shard counted afresh. Only Layers takes it.
 	Spare
 	// Follow fetches them and their revisions.
 	Follow
@@ -41,20 +41,20 @@ const (
 	Hurry
 )
 
-// view is the sum of a stripe's layers, for the metrics that a mask selects. A stripe's views share no metric.
+// view is the sum of a shard's layers, for the metrics that a mask selects. A shard's views share no metric.
 type view struct {
 	mask mask
 	// sum is that of these layers, or nil.
 	sum      *summary.Summary
 	layers   []uint64
 	building bool
-	// known is how many layers the stripe had when the view was first asked for. A first read waits for them all.
+	// known is how many layers the shard had when the view was first asked for. A first read waits for them all.
 	known int
 }
 
-// masks returns what a selection needs of each of the headline's stripes.
+// masks returns what a selection needs of each of the headline's shards.
 func masks(headline *summary.Summary, selected []string) []mask {
-	n := Stripes(headline.Stripes)
+	n := Shards(headline.SeriesShards)
 	needed := make([]mask, n)
 	for i := range needed {
 		if len(selected) == 0 {
@@ -62,22 +62,22 @@ func masks(headline *summary.Summary, selected []string) []mask {
 		}
 	}
 	for _, name := range selected {
-		if n > 0 && Striped(headline, name) {
-			needed[summary.StripeOf(name, n)] |= bucketOf(name)
+		if n > 0 && Sharded(headline, name) {
+			needed[summary.ShardOf(name, n)] |= bucketOf(name)
 		}
 	}
 	return needed
 }
 
-// InHeadline reports whether a selection needs none of the headline's stripes.
+// InHeadline reports whether a selection needs none of the headline's shards.
 func InHeadline(headline *summary.Summary, selected []string) bool {
 	return !slices.ContainsFunc(masks(headline, selected), func(m mask) bool { return m != 0 })
 }
 
-// Striped reports whether a metric of that name, of any kind, may have been left out of a headline.
-func Striped(headline *summary.Summary, name string) bool {
+// Sharded reports whether a metric of that name, of any kind, may have been left out of a headline.
+func Sharded(headline *summary.Summary, name string) bool {
 	for _, kind := range kinds {
-		if headline.Locate(summary.Key{Kind: kind, Name: name}) == summary.InStripe {
+		if headline.Locate(summary.Key{Kind: kind, Name: name}) == summary.InSeriesShard {
 			return true
 		}
 	}
@@ -93,7 +93,7 @@ func (s *Store) Figures(headline *summary.Summary, selected []string, effort Eff
 		if m == 0 {
 			continue
 		}
-		st := s.epoch(headline.Epoch).stripe(engine.Stripe(i, len(needed)))
+		st := s.epoch(headline.Epoch).shard(engine.SeriesShard(i, len(needed)))
 		// A node that sits out may have made a total of itself alone, which says nothing of the headline's nodes.
 		if !st.outlined() || st.outline.Counted == 0 && headline.Counted > 0 {
 			state = Unknown
@@ -119,16 +119,16 @@ func (s *Store) Figures(headline *summary.Summary, selected []string, effort Eff
 	return f, state
 }
 
-// within leaves out of a stripe the metrics that only nodes outside the answer reported. A read
+// within leaves out of a shard the metrics that only nodes outside the answer reported. A read
 // by name or over a window goes by the headline, and would not look for them.
-func within(headline, stripe *summary.Summary) *summary.Summary {
-	if stripe == nil || stripe.Fingerprint == headline.Fingerprint {
-		return stripe
+func within(headline, shard *summary.Summary) *summary.Summary {
+	if shard == nil || shard.Fingerprint == headline.Fingerprint {
+		return shard
 	}
-	return stripe.Select(headline.MayHave)
+	return shard.Select(headline.MayHave)
 }
 
-func (s *Store) state(st *stripe, v *view, counted int) State {
+func (s *Store) state(st *shard, v *view, counted int) State {
 	switch {
 	case !total.NearlyAll(st.outline.Counted, counted) && s.now() < st.outlinedAt+DoubtShort:
 		return Unknown
@@ -142,7 +142,7 @@ func (s *Store) state(st *stripe, v *view, counted int) State {
 	return Stale
 }
 
-func (s *Store) follow(st *stripe, m mask, effort Effort) {
+func (s *Store) follow(st *shard, m mask, effort Effort) {
 	lacking := m
 	for _, v := range st.views {
 		lacking &^= v.mask
@@ -157,14 +157,14 @@ func (s *Store) follow(st *stripe, m mask, effort Effort) {
 	}
 }
 
-func (s *Store) refresh(st *stripe) {
+func (s *Store) refresh(st *shard) {
 	for _, v := range st.views {
 		s.update(st, v, Follow)
 	}
 }
 
 // update fetches the layers that a view lacks, and adds those that follow on from what it has.
-func (s *Store) update(st *stripe, v *view, effort Effort) {
+func (s *Store) update(st *shard, v *view, effort Effort) {
 	o, base, have := st.outline, v.sum, len(v.layers)
 	if v.building || slices.Equal(v.layers, o.Layers) {
 		return
@@ -201,7 +201,7 @@ func (s *Store) update(st *stripe, v *view, effort Effort) {
 }
 
 // discard forgets pieces that do not add up to their outline. They are fetched again at the next read or revision.
-func (s *Store) discard(st *stripe, v *view, pieces []*piece) {
+func (s *Store) discard(st *shard, v *view, pieces []*piece) {
 	for _, p := range pieces {
 		if l := st.layer(p.digest); l != nil {
 			s.drop(l, p)

@@ -121,7 +121,7 @@ func TestRowsAgeFromBeforeAJumpUntilTheyWouldAllHaveGone(t *testing.T) {
 	}
 }
 
-func TestKeepersOfTheHistoryDoNotAgeItAsANodeThatWasAwayDoes(t *testing.T) {
+func TestReplicasOfTheHistoryDoNotAgeItAsANodeThatWasAwayDoes(t *testing.T) {
 	f := newFleet(t, 10, 3)
 	away := f.nodes[0]
 	f.epochs(6)

@@ -9,10 +9,10 @@ import (
 	"peerstat/internal/testtool"
 )
 
-// holdersOf returns the nodes that have rows of any shelf of some kind.
-func (f *fleet) holdersOf(is func(Shelf) bool) []*testNode {
+// holdersOf returns the nodes that have rows of any shard of some kind.
+func (f *fleet) holdersOf(is func(Shard) bool) []*testNode {
 	return slices.DeleteFunc(f.up(), func(n *testNode) bool {
-		return !slices.ContainsFunc(n.service.shelves, func(sh *shelf) bool { return is(sh.name) })
+		return !slices.ContainsFunc(n.service.shards, func(sh *shard) bool { return is(sh.name) })
 	})
 }
 
@@ -20,7 +20,7 @@ func TestALateRowCountsAfterEveryCopyOfItsRegionsRowsIsLost(t *testing.T) {
 	f := newFleet(t, 1, 3, 4, 4, 3)
 	f.epochs(12)
 	f.run(10 * time.Minute)
-	loseDisks(f.holdersOf(func(name Shelf) bool { return name.Level == Cluster && name.ID.Region == f.nodes[0].ID.Region }))
+	loseDisks(f.holdersOf(func(name Shard) bool { return name.Level == Cluster && name.ID.Region == f.nodes[0].ID.Region }))
 	f.nodes[0].writeLate(1)
 	f.run(healsWithin)
 	f.nodes[5].expect(nil)
@@ -35,8 +35,8 @@ func TestLateRowsCountOnceAfterAClustersRowsAreLost(t *testing.T) {
 		f.nodes[0].writeLate(1)
 		f.nodes[1].writeLate(1)
 		f.run(10 * time.Minute)
-		lost := Source{ID: f.nodes[0].ID}.Shelf()
-		loseDisks(f.holdersOf(func(name Shelf) bool { return name == lost }))
+		lost := Source{ID: f.nodes[0].ID}.Shard()
+		loseDisks(f.holdersOf(func(name Shard) bool { return name == lost }))
 		for range 2 {
 			for _, n := range f.nodes[:9] {
 				n.writeLate(1)
@@ -52,7 +52,7 @@ func TestLateRowsCountOnceWhenTheOtherPartsComeBack(t *testing.T) {
 		f := newFleet(t, seed, 6, 3, 3, 3, 3, 3)
 		f.epochs(12)
 		f.run(10 * time.Minute)
-		away := f.holdersOf(func(name Shelf) bool { return name == Source{ID: f.nodes[0].ID}.Shelf() })
+		away := f.holdersOf(func(name Shard) bool { return name == Source{ID: f.nodes[0].ID}.Shard() })
 		for _, n := range away {
 			n.crash()
 		}
@@ -69,18 +69,18 @@ func TestLateRowsCountOnceWhenTheOtherPartsComeBack(t *testing.T) {
 	}
 }
 
-// loseLateRows has a node write late, and then all keepers of its rows lose their disks. The minute has no other rows.
+// loseLateRows has a node write late, and then all replicas of its rows lose their disks. The minute has no other rows.
 func loseLateRows(t *testing.T, seed uint64) *fleet {
 	f := newFleet(t, seed, 5, 3, 3, 3, 3, 3)
 	f.nodes[0].writeLate(2)
 	f.nodes[6].writeLate(2)
 	f.run(10 * time.Minute)
-	lost := Source{ID: f.nodes[0].ID}.Shelf()
-	loseDisks(f.holdersOf(func(name Shelf) bool { return name == lost }))
+	lost := Source{ID: f.nodes[0].ID}.Shard()
+	loseDisks(f.holdersOf(func(name Shard) bool { return name == lost }))
 	return f
 }
 
-// The first new rows weigh as much as the lost one, or more. They come while the shelves are refilled, or after.
+// The first new rows weigh as much as the lost one, or more. They come while the shards are refilled, or after.
 func TestLateRowsDoNotDisplaceThoseThatAreLost(t *testing.T) {
 	testtool.Long(t)
 	for seed := range uint64(16) {
@@ -106,7 +106,7 @@ func TestNoReadLacksALostRowWhileLaterOnesArrive(t *testing.T) {
 			f.nodes[0].writeLate(2)
 		}
 		for end := f.now.Mono + healsWithin; f.now.Mono < end; f.run(200 * time.Millisecond) {
-			rows, err := f.nodes[12].read(Query{Shelf: HistoryShelf(0), To: never})
+			rows, err := f.nodes[12].read(Query{Shard: TopShard(0), To: never})
 			if err != nil || !slices.Contains(decodeWrites(rows...), 0) {
 				t.Fatalf("with seed %d a read lacks the first write (%v)", seed, err)
 			}
@@ -133,8 +133,8 @@ func TestLateRowsDoNotWaitForLostOnesThatOutweighThem(t *testing.T) {
 			f.nodes[0].writeLate(2)
 		}
 		f.run(10 * time.Minute)
-		lost := Source{ID: f.nodes[0].ID}.Shelf()
-		losers := append(f.holdersOf(func(name Shelf) bool { return name == lost }), f.nodes[:5]...)
+		lost := Source{ID: f.nodes[0].ID}.Shard()
+		losers := append(f.holdersOf(func(name Shard) bool { return name == lost }), f.nodes[:5]...)
 		for _, n := range losers {
 			n.side = 1
 		}
@@ -149,16 +149,16 @@ func TestLateRowsDoNotWaitForLostOnesThatOutweighThem(t *testing.T) {
 	}
 }
 
-// expectByRegion is expect for the rows of the groups' shelves.
+// expectByRegion is expect for the rows of the groups' shards.
 func (n *testNode) expectByRegion() {
 	f := n.fleet
 	f.t.Helper()
 	var all []Row
-	asked := map[Shelf]bool{}
-	for i := range slicesInUse * len(f.nodes) {
-		if shelf := GroupShelf(f.nodes[i/slicesInUse].ID.Region, i%slicesInUse); !asked[shelf] {
-			rows, _ := n.read(Query{Shelf: shelf, To: never})
-			all, asked[shelf] = append(all, rows...), true
+	asked := map[Shard]bool{}
+	for i := range metricShardsInUse * len(f.nodes) {
+		if shard := GroupShard(f.nodes[i/metricShardsInUse].ID.Region, i%metricShardsInUse); !asked[shard] {
+			rows, _ := n.read(Query{Shard: shard, To: never})
+			all, asked[shard] = append(all, rows...), true
 		}
 	}
 	if got := decodeWrites(all...); len(got) != len(f.written) || len(slices.Compact(got)) != len(f.written) {
@@ -185,7 +185,7 @@ func TestASteadyBackfillIsReadWholeAndLeavesOneRowForEachPairOfHours(t *testing.
 	f.nodes[2].expect(nil)
 	f.nodes[3].expectByRegion()
 	for _, n := range f.nodes {
-		dated := slices.DeleteFunc(slices.Clone(n.service.held(HistoryShelf(0)).rows), func(e entry) bool { return e.Booked == 0 })
+		dated := slices.DeleteFunc(slices.Clone(n.service.held(TopShard(0)).rows), func(e entry) bool { return e.Booked == 0 })
 		if len(dated) > 2*hours*len(ages) || slices.ContainsFunc(dated, func(e entry) bool { return e.Booked != e.Booked.hour() }) {
 			t.Errorf("the history keeps %d dated rows: %v", len(dated), dated)
 		}
@@ -246,12 +246,12 @@ func TestRowsOfOneBookingCountThoughOneIsLostBeforeTheOtherLeaves(t *testing.T) 
 	for seed := range uint64(12) {
 		for _, weight := range []uint64{1, 2, 3} {
 			f := newFleet(t, seed, 9, 3, 3, 3, 3, 3)
-			away, lost := f.nodes[1], Source{ID: f.nodes[0].ID}.Shelf()
+			away, lost := f.nodes[1], Source{ID: f.nodes[0].ID}.Shard()
 			away.side = 1
 			away.writeLate(weight)
 			f.nodes[0].writeLate(2)
 			f.run(10 * time.Minute)
-			loseDisks(f.holdersOf(func(name Shelf) bool { return name == lost }))
+			loseDisks(f.holdersOf(func(name Shard) bool { return name == lost }))
 			if len(away.store.rows) == 0 { // It was one of them.
 				continue
 			}

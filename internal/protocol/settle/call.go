@@ -17,17 +17,17 @@ const (
 	longestCall = time.Minute
 	// keepAliveGap is how often a node behind NAT probes a peer whose reply it awaits.
 	keepAliveGap = 2 * time.Second
-	// maxNamed bounds the keepers that a reply lists.
+	// maxNamed bounds the replicas that a reply lists.
 	maxNamed = 16
 )
 
 // The flags of a reply.
 const (
-	declines = 1 << iota // the peer is no keeper
+	declines = 1 << iota // the peer is no replica
 	busy                 // it yields, and wants no more until the next beat
 )
 
-// probe is a KindRows that asks only whether the receiver would be a keeper.
+// probe is a KindRows that asks only whether the receiver would be a replica.
 var probe = []byte{0, 0}
 
 // calls are the requests that await their replies. A request and its reply begin with the same two bytes.
@@ -116,7 +116,7 @@ func (s *Service) silence(of link.Peer) time.Duration {
 		return 2 * silence
 	}
 	wait := min(stoppingTries*s.Link.Timeout(of)+4*s.Link.Stretch(), silence)
-	if s.isLingering() && slices.Contains(s.company.stayers, of) { // To give it up would be to send all its shelves again.
+	if s.isLingering() && slices.Contains(s.company.stayingPeers, of) { // To give it up would be to send all its shards again.
 		return max(wait, silence/2)
 	}
 	return wait
@@ -150,7 +150,7 @@ func (s *Service) stepCalls() {
 		}
 		if s.stopping && !t.Acked() || t.Overdue() && !s.yields() {
 			s.passOver(c.to)
-			s.noteStayer(c.to, false)
+			s.noteStayingPeer(c.to, false)
 		} else if !t.Acked() {
 			s.doubt(c.to)
 		}
@@ -183,7 +183,7 @@ func (s *Service) handleReply(from link.Sender, r *wire.Reader) {
 	if at >= 0 {
 		asked = s.calls.open[at].to
 	}
-	if s.noteStayer(asked, flags&declines == 0); flags&declines != 0 {
+	if s.noteStayingPeer(asked, flags&declines == 0); flags&declines != 0 {
 		s.passOver(asked)
 		s.passed[asked].declined = true
 	} else {

@@ -20,7 +20,7 @@ func (q Query) cutOf(p Period) Cut {
 	return Cut{uint8(from), uint8(to)}
 }
 
-// hoursToCut returns the hours of a shelf that a query must cut, since the minutes that it wants of them have expired or been evicted.
+// hoursToCut returns the hours of a shard that a query must cut, since the minutes that it wants of them have expired or been evicted.
 // Lacks is as in cover.
 func (q Query) hoursToCut(index []entry, lacks map[Key]int64) (hours []Key) {
 	if !q.Cuts {

@@ -5,16 +5,16 @@ import (
 	"time"
 )
 
-// A keeper replies at once, and writes the rows within seconds. That is safe while their sender has them too, since it checks a keeper
-// that has restarted. A sender that is to give up its copy needs more: a proof that they are on the keeper's disk. Time alone is none.
+// A replica replies at once, and writes the rows within seconds. That is safe while their sender has them too, since it checks a replica
+// that has restarted. A sender that is to give up its copy needs more: a proof that they are on the replica's disk. Time alone is none.
 
 const (
 	// saveWithin is how long a stopping peer waits for the disk, before it is told to try another. A disk that is only slow is
-	// often shared, and each further taker would slow it more.
+	// often shared, and each further target would slow it more.
 	saveWithin = 4 * time.Second
 	// maxSaves bounds the jobs that wait for a disk which hangs.
 	maxSaves = 256
-	// A keeper that is Prompt unprovenBeats after it took a row has written it.
+	// A replica that is Prompt unprovenBeats after it took a row has written it.
 	unprovenBeats = 4
 )
 
@@ -25,15 +25,15 @@ const (
 	noProof proof = iota
 	// keptLong: a peer has had it for unprovenBeats, and was then Prompt.
 	keptLong
-	// bequeathed: a peer has saved it for this node's stop.
-	bequeathed
+	// savedForStop: a peer has saved it for this node's stop.
+	savedForStop
 	// handedOver: that peer has joined, so it passes the row on even if it stops next.
 	handedOver
 )
 
 // IsOnDisk reports whether a process's minute that is Taken would outlast a crash of every node. Until then it must stay in the write log.
 func (s *Service) IsOnDisk(minute Key) bool {
-	sh := s.held(minute.Shelf())
+	sh := s.held(minute.Shard())
 	return !slices.ContainsFunc([]Key{minute, minute.hour()}, func(key Key) bool {
 		e := sh.find(key)
 		return e != nil && e.proof == noProof && !s.Store.Saved(key)
@@ -47,7 +47,7 @@ func (s *Service) shed() {
 	if !s.isBehind() {
 		return
 	}
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		dated := map[Key]bool{} // No later minute can belong to these hours, so theirs go with them.
 		for _, e := range sh.rows {
 			if e.Level == Process && e.Span == Hour && e.proof != noProof && e.weight < OnTime && e.weight == sh.weightOfMinutes(e.Key) {
@@ -61,8 +61,8 @@ func (s *Service) shed() {
 	}
 }
 
-// unsaved returns the keys of a shelf's rows that a crash would undo.
-func (s *Service) unsaved(sh *shelf) (keys []Key) {
+// unsaved returns the keys of a shard's rows that a crash would undo.
+func (s *Service) unsaved(sh *shard) (keys []Key) {
 	for i := range sh.rows {
 		if key := sh.rows[i].Key; !s.Store.Saved(key) {
 			keys = append(keys, key)
@@ -92,7 +92,7 @@ func (s *Service) save(keys []Key, done func(saved bool)) {
 	})
 }
 
-func (s *Service) countBeat(sh *shelf) {
+func (s *Service) countBeat(sh *shard) {
 	if s.stopping || sh.name.Level != Cluster && !s.isBehind() { // A stop's beats come early, and other rows need a proof only to be shed.
 		return
 	}
@@ -123,12 +123,12 @@ func (q *request) patience() time.Duration {
 func (s *Service) prove(e *entry, q *request, a *response) {
 	switch {
 	case q.flags&stops != 0:
-		if e.proof < bequeathed && e.Level != Answer {
+		if e.proof < savedForStop && e.Level != Answer {
 			s.company.movedAt = s.Now.Mono
 		}
-		if e.proof = max(e.proof, bequeathed); q.flags&lastResort == 0 && e.proof != handedOver {
+		if e.proof = max(e.proof, savedForStop); q.flags&lastResort == 0 && e.proof != handedOver {
 			e.proof, e.safe = handedOver, true
-			s.held(q.shelf).handOverHourOf(e)
+			s.held(q.shard).handOverHourOf(e)
 		}
 	case a.flags&prompt != 0 && e.unproven == 0:
 		e.proof = max(e.proof, keptLong)
@@ -136,7 +136,7 @@ func (s *Service) prove(e *entry, q *request, a *response) {
 }
 
 // handOverHourOf spares a stop the round trips for a process's hour, once peers have all the minutes from which they can make it again.
-func (sh *shelf) handOverHourOf(minute *entry) {
+func (sh *shard) handOverHourOf(minute *entry) {
 	hour := sh.find(minute.hour())
 	if minute.Level != Process || hour == nil {
 		return

@@ -151,7 +151,7 @@ type room struct {
 	floors floors
 	// evicted counts rows.
 	evicted uint64
-	// The node has had rows of the history's slice 0 from keptFrom to keptTo, with no break of over freshFor.
+	// The node has had rows of the history's metric shard 0 from keptFrom to keptTo, with no break of over freshFor.
 	keptFrom, keptTo time.Duration
 	// roomierUntil is until when some peer is known to have far more room.
 	roomierUntil time.Duration
@@ -170,12 +170,12 @@ func (s *Service) Room() Room {
 	return Roomy
 }
 
-// EvictedTo is the Step of a Query that asks up to when a keeper of the history has evicted its minutes. That time is the Start of the one row of the result.
+// EvictedTo is the Step of a Query that asks up to when a replica of the history has evicted its minutes. That time is the Start of the one row of the result.
 const EvictedTo = -3
 
-// evictedTo answers such a query. A new keeper gives zero: it may be a stand-in in a cut that no answer has shown yet, and never have had those minutes.
+// evictedTo answers such a query. A new replica gives zero: it may be a stand-in in a cut that no answer has shown yet, and never have had those minutes.
 func (s *Service) evictedTo() []Row {
-	row := Row{Key: Key{Source: Source(HistoryShelf(0)), Period: Period{Span: Epoch}}, Weight: 1}
+	row := Row{Key: Key{Source: Source(TopShard(0)), Period: Period{Span: Epoch}}, Weight: 1}
 	if s.Now.Mono-s.room.keptTo <= freshFor && s.room.keptTo-s.room.keptFrom > freshFor {
 		row.Start = s.room.floors[liveEpochs]
 	}
@@ -183,7 +183,7 @@ func (s *Service) evictedTo() []Row {
 }
 
 func (s *Service) noteKeeping() {
-	if len(s.held(HistoryShelf(0)).rows) == 0 {
+	if len(s.held(TopShard(0)).rows) == 0 {
 		return
 	}
 	if s.Now.Mono-s.room.keptTo > freshFor {
@@ -220,8 +220,8 @@ func (s *Service) cramped() bool {
 
 func (s *Service) capacityBits() byte { return byte(bits.Len64(uint64(s.Store.Capacity()))) }
 
-func (s *Service) entries(yield func(*shelf, *entry) bool) {
-	for _, sh := range s.shelves {
+func (s *Service) entries(yield func(*shard, *entry) bool) {
+	for _, sh := range s.shards {
 		for i := range sh.rows {
 			if !yield(sh, &sh.rows[i]) {
 				return
@@ -309,8 +309,8 @@ func (s *Service) oldestSpare(ev eviction) int64 {
 	return oldest
 }
 
-// isPassingOn reports whether a row that a stopped peer has left here is still on its way to a keeper.
-func (sh *shelf) isPassingOn(e *entry) bool {
+// isPassingOn reports whether a row that a stopped peer has left here is still on its way to a replica.
+func (sh *shard) isPassingOn(e *entry) bool {
 	return e.entrusted && !e.taken && slices.ContainsFunc(sh.ties, func(t *tie) bool { return !t.checked || (e.unsent|e.unsure)&t.bit != 0 })
 }
 
@@ -324,7 +324,7 @@ func (s *Service) evict(ev eviction, floor int64, used *usage) bool {
 		s.room.overfullUntil = s.Now.Mono + warnsFor
 	}
 	goes := func(e *entry) bool { return s.isSpare(ev, e) && s.evictedWith(e.Key) == floor }
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		if !slices.ContainsFunc(sh.rows, func(e entry) bool { return goes(&e) }) {
 			continue
 		}
@@ -334,7 +334,7 @@ func (s *Service) evict(ev eviction, floor int64, used *usage) bool {
 			return false
 		}
 	}
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		s.drop(sh, func(e *entry) bool {
 			if !goes(e) {
 				return false

@@ -90,7 +90,7 @@ func (s *Service) lag() int {
 	return min(int((s.Now.Wall-s.agedTo())/time.Hour), maxLag)
 }
 
-// followLag is told the lag of a peer that gives this node a shelf to keep. A new disk cannot see that all clocks have jumped ahead,
+// followLag is told the lag of a peer that gives this node a shard to keep. A new disk cannot see that all clocks have jumped ahead,
 // and would refuse the history as too old. So it ages its rows as the peer does, unless it knows that nodes ran in the time between.
 func (s *Service) followLag(hours int) {
 	lag := time.Duration(hours) * time.Hour
@@ -109,7 +109,7 @@ func (s *Service) followLag(hours int) {
 
 // revive is for when the fleet's clocks have come back. Rows that had expired by them are offered and added up again.
 func (s *Service) revive() {
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		sh.summed, sh.summedTo = nil, 0
 		for _, t := range sh.ties {
 			sh.reset(t, s.compared(sh.name))
@@ -138,7 +138,7 @@ func (s *Service) expire() {
 	if s.expiry.age(s.Newest(), s.Now.Mono); s.expiry.newest < was.Truncate(time.Hour) {
 		s.revive()
 	}
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		old := func(e *entry) bool { return s.expired(e.Key) && (!s.isOwn(e) || s.Now.Mono >= s.expiry.lateUntil) }
 		anyExpired := false
 		for run := range sh.runs {
@@ -161,7 +161,7 @@ func (s *Service) expire() {
 	s.shed()
 	s.noteKeeping()
 	s.makeRoom()
-	s.shelves = slices.DeleteFunc(slices.Clone(s.shelves), func(sh *shelf) bool {
+	s.shards = slices.DeleteFunc(slices.Clone(s.shards), func(sh *shard) bool {
 		for _, t := range sh.ties {
 			t.cut = len(sh.rows) == 0
 		}
@@ -169,8 +169,8 @@ func (s *Service) expire() {
 	})
 }
 
-// neededRows returns a test for the rows of a shelf that are parts of some due sums, or are on disk while the hour or day that has them is not.
-func (s *Service) neededRows(sh *shelf, due []*sum) func(Key) bool {
+// neededRows returns a test for the rows of a shard that are parts of some due sums, or are on disk while the hour or day that has them is not.
+func (s *Service) neededRows(sh *shard, due []*sum) func(Key) bool {
 	unsummed := map[Key]bool{}
 	for _, m := range due {
 		for _, key := range m.parts {

@@ -18,10 +18,10 @@ import (
 )
 
 // writes is Figures whose bodies list the numbers of writes, so that one counted twice or lost can be named.
-// A write's number gives its slice.
+// A write's number gives its metric shard.
 type writes struct{ *fleet }
 
-const slicesInUse = 3
+const metricShardsInUse = 3
 
 func encodeWrites(list []uint32) []byte {
 	body := []byte{}
@@ -75,10 +75,10 @@ func (w writes) best(rows []Row) (best []byte) {
 	return best
 }
 
-func (writes) Split(body []byte) (bodies [Slices][]byte, _ error) {
+func (writes) Split(body []byte) (bodies [MetricShards][]byte, _ error) {
 	bodies[0] = []byte{}
 	for _, w := range decodeWrites(Row{Body: body}) {
-		bodies[w%slicesInUse] = binary.BigEndian.AppendUint32(bodies[w%slicesInUse], w)
+		bodies[w%metricShardsInUse] = binary.BigEndian.AppendUint32(bodies[w%metricShardsInUse], w)
 	}
 	return bodies, nil
 }
@@ -161,7 +161,7 @@ func newFleet(t *testing.T, seed uint64, regions ...int) *fleet {
 func (f *fleet) add(region uint32) *testNode {
 	i := len(f.nodes)
 	n := &testNode{fleet: f, store: &Memory{}, log: map[Key]Row{}}
-	// Ids share most of their first bits, so that a small fleet has shelves with several sources.
+	// Ids share most of their first bits, so that a small fleet has shards with several sources.
 	n.ID = ident.ID{Region: region, Node: f.rand.Uint64() & (0x8440<<48 | 1<<54 - 1)}
 	n.Addr = link.AddrOf(netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)}), 1))
 	f.nodes = append(f.nodes, n)
@@ -271,7 +271,7 @@ func (f *fleet) stop(nodes ...*testNode) (took time.Duration) {
 		f.run(10 * time.Millisecond)
 		nodes = slices.DeleteFunc(nodes, func(n *testNode) bool {
 			progress := n.service.Progress()
-			passed := progress == Passed || progress == NoTaker && !n.findTakers()
+			passed := progress == Passed || progress == NoTarget && !n.findTargets()
 			if passed {
 				n.crash()
 			}
@@ -281,8 +281,8 @@ func (f *fleet) stop(nodes ...*testNode) (took time.Duration) {
 	return took
 }
 
-// findTakers does what a stop's knocks do, and reports whether there are any.
-func (n *testNode) findTakers() (found bool) {
+// findTargets does what a stop's knocks do, and reports whether there are any.
+func (n *testNode) findTargets() (found bool) {
 	for _, o := range n.fleet.up() {
 		if o.side == n.side && !o.service.stopping {
 			n.service.Stays(o.Peer)
@@ -378,10 +378,10 @@ func (n *testNode) read(q Query) (rows []Row, err error) {
 func (n *testNode) window(from, to int64) []uint32 {
 	n.fleet.t.Helper()
 	var all []Row
-	for slice := range slicesInUse {
-		rows, err := n.read(Query{Shelf: HistoryShelf(slice), From: from, To: to})
+	for metricShard := range metricShardsInUse {
+		rows, err := n.read(Query{Shard: TopShard(metricShard), From: from, To: to})
 		if err != nil {
-			n.fleet.t.Fatalf("reading slice %d: %v", slice, err)
+			n.fleet.t.Fatalf("reading metric shard %d: %v", metricShard, err)
 		}
 		all = append(all, rows...)
 	}

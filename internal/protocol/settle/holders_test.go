@@ -20,13 +20,13 @@ func (f *fleet) processRows() map[Key]uint64 {
 	return weights
 }
 
-// stopInHaste stops some nodes together. Each knows which peers stay, and exits as soon as its rows seem to have other keepers.
+// stopInHaste stops some nodes together. Each knows which peers stay, and exits as soon as its rows seem to have other replicas.
 func (f *fleet) stopInHaste(nodes ...*testNode) {
 	for _, n := range nodes {
 		n.service.Pass()
 	}
 	for _, n := range nodes {
-		n.findTakers()
+		n.findTargets()
 	}
 	until := f.now.Mono + 10*time.Second
 	for nodes = slices.Clone(nodes); len(nodes) > 0; f.run(time.Millisecond) {
@@ -42,8 +42,8 @@ func (f *fleet) stopInHaste(nodes ...*testNode) {
 	}
 }
 
-// A region has all the keepers of its processes' rows. The sums above would hide their loss from a window.
-func TestKeepersThatStopOnBusyHostsDoNotRelyOnEachOther(t *testing.T) {
+// A region has all the replicas of its processes' rows. The sums above would hide their loss from a window.
+func TestReplicasThatStopOnBusyHostsDoNotRelyOnEachOther(t *testing.T) {
 	for name, stop := range map[string]func(f *fleet, region []*testNode){
 		"all stop together": func(f *fleet, region []*testNode) { f.stopInHaste(region...) },
 		"the others are back on empty disks": func(f *fleet, region []*testNode) {

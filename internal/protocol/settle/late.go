@@ -25,8 +25,8 @@ func (s *Service) goesByTheHour(k Key) bool {
 	return k.Level == Process && k.Span == Minute && s.mayBeRefused(k)
 }
 
-// lateHours returns the hours that a shelf has yet to make of such minutes.
-func (s *Service) lateHours(sh *shelf) []*sum {
+// lateHours returns the hours that a shard has yet to make of such minutes.
+func (s *Service) lateHours(sh *shard) []*sum {
 	if len(sh.rows) == 0 || !s.goesByTheHour(sh.rows[0].Key) {
 		return nil
 	}
@@ -34,7 +34,7 @@ func (s *Service) lateHours(sh *shelf) []*sum {
 }
 
 // sumsToMake leaves a node that stops, or whose disk is Behind, only the sums that no other node can make.
-func (s *Service) sumsToMake(sh *shelf) []*sum {
+func (s *Service) sumsToMake(sh *shard) []*sum {
 	if s.stopping || s.isBehind() {
 		return s.lateHours(sh)
 	}
@@ -50,14 +50,14 @@ func (s *Service) hurryLateHours() {
 }
 
 // sendLateHour does not ask first, since no peer can have made that hour. It leaves when a new minute of the node's own would.
-func (s *Service) sendLateHour(sh *shelf, hour *entry) {
+func (s *Service) sendLateHour(sh *shard, hour *entry) {
 	if hour.unsent, hour.unsure = hour.unsure, 0; s.passing || !s.stopping && !s.Link.Strained() {
 		s.offer(sh)
 	}
 }
 
 // weightOfMinutes returns what the minutes that are held of a process's hour weigh together.
-func (sh *shelf) weightOfMinutes(hour Key) (weight uint64) {
+func (sh *shard) weightOfMinutes(hour Key) (weight uint64) {
 	for minute := range hour.minutes {
 		weight += sh.weight(minute)
 	}
@@ -73,7 +73,7 @@ func (k Key) minutes(yield func(Key) bool) {
 }
 
 // reopenHour has an untaken minute be reported when a peer next shows that it has the hour. It reports whether the hour is held.
-func (sh *shelf) reopenHour(minute Key) bool {
+func (sh *shard) reopenHour(minute Key) bool {
 	hour := sh.find(minute.hour())
 	if hour != nil {
 		hour.given, hour.taken = true, false
@@ -83,7 +83,7 @@ func (sh *shelf) reopenHour(minute Key) bool {
 
 // take notes that another node has a row, and tells the host of the minutes in it that are too old for that node, or below its floors.
 // An hour may be a peer's, or have minutes from before the start too, so those that it was given are told whoever made it.
-func (s *Service) take(sh *shelf, e *entry, theirs floors) {
+func (s *Service) take(sh *shard, e *entry, theirs floors) {
 	if e.taken = true; e.Level != Process || s.Taken == nil {
 		return
 	}

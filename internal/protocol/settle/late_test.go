@@ -39,16 +39,16 @@ func TestAFullDiskShedsAnOldMinuteWithItsHour(t *testing.T) {
 	}
 }
 
-func TestAStopReportsEvictedRowsOnlyIfTheirTakerHasLessRoom(t *testing.T) {
+func TestAStopReportsEvictedRowsOnlyIfTheirTargetHasLessRoom(t *testing.T) {
 	for ceiling, reported := range map[int64]bool{1 << 30: false, 1 << 20: true} {
 		f := newFleet(t, 23, 2)
 		f.nodes[0].service.Put(Row{Key: LiveKey(testEpochs, testEpochs.At(f.now.Wall), 0, 0), Weight: 1})
 		f.run(5 * time.Minute)
-		goer, taker := f.nodes[0], f.nodes[1]
-		goer.store.Ceiling, taker.store.Ceiling = 1<<30, ceiling
-		taker.service.room.floors[liveEpochs] = int64(testStart/time.Second) + 60
+		goer, target := f.nodes[0], f.nodes[1]
+		goer.store.Ceiling, target.store.Ceiling = 1<<30, ceiling
+		target.service.room.floors[liveEpochs] = int64(testStart/time.Second) + 60
 		goer.crash()
-		goer.start() // so that it knows no keeper to be in step
+		goer.start() // so that it knows no replica to be in step
 		stopped := goer.service
 		if f.stop(goer); (len(stopped.Stranded()) > 0) != reported {
 			t.Errorf("with a ceiling of %d it reports %d rows", ceiling, len(stopped.Stranded()))
@@ -77,7 +77,7 @@ func TestAnHourReachesNoPeerBeforeItsMinutes(t *testing.T) {
 		f.epochs(3)
 		if n.side = 0; stops {
 			n.service.Pass()
-			n.findTakers()
+			n.findTargets()
 		}
 		for arrived, end := 0, f.now.Mono+3*time.Minute; arrived < len(keys); f.run(10 * time.Millisecond) {
 			if f.now.Mono > end {
@@ -99,7 +99,7 @@ func TestAnHourReachesNoPeerBeforeItsMinutes(t *testing.T) {
 	}
 }
 
-// Its log gives only the last minute again. Any keeper may be the first to make the hour.
+// Its log gives only the last minute again. Any replica may be the first to make the hour.
 func TestTheLastMinuteOfAFleetThatWasDownForHoursIsTaken(t *testing.T) {
 	for _, down := range []time.Duration{8 * time.Hour, 3 * day} {
 		f := newFleet(t, 26, 4, 3)

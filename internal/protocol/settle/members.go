@@ -29,9 +29,9 @@ func (s Source) member() ident.ID {
 	return ident.ID{Region: s.ID.Region, Node: s.ID.Node>>(64-clusterBits)<<33 | uint64(number)}
 }
 
-// shelfOfMember returns the shelf that has a member's rows.
-func shelfOfMember(id ident.ID) Shelf {
-	return Shelf{Level: Cluster, ID: ident.ID{Region: id.Region, Node: id.Node >> 33 << (64 - clusterBits)}}
+// shardOfMember returns the shard that has a member's rows.
+func shardOfMember(id ident.ID) Shard {
+	return Shard{Level: Cluster, ID: ident.ID{Region: id.Region, Node: id.Node >> 33 << (64 - clusterBits)}}
 }
 
 // weightIn returns what a row of some weight adds to that of a sum.
@@ -157,14 +157,14 @@ func (row Row) with(rows []Row, figures Figures) (Row, error) {
 	return row, nil
 }
 
-// liftedTo returns the figures that a sum would have if a process's row were all of it. They are nil if it has none in that slice.
+// liftedTo returns the figures that a sum would have if a process's row were all of it. They are nil if it has none in that metric shard.
 func (row Row) liftedTo(sum Key, figures Figures) (_ Row, err error) {
 	for row.Level < sum.Level && row.Body != nil && err == nil {
 		row.Body, err = figures.Add([]Row{row})
-		if row.Source = Source(row.Shelf()); row.Level == Block && err == nil {
-			var bodies [Slices][]byte
+		if row.Source = Source(row.Shard()); row.Level == Block && err == nil {
+			var bodies [MetricShards][]byte
 			bodies, err = figures.Split(row.Body)
-			row.Slice, row.Body = sum.Slice, bodies[sum.Slice]
+			row.MetricShard, row.Body = sum.MetricShard, bodies[sum.MetricShard]
 		}
 	}
 	return row, err

@@ -35,14 +35,14 @@ const (
 	spareCopy               // the sender sees to the row's other copies itself
 	packed                  // all that follows the flags is compressed
 	oneSided                // its sums may be of one side of a cut
-	orphans                 // a holder of the shelf has stopped
+	orphans                 // a holder of the shard has stopped
 )
 
-// request gives a keeper rows, offers it others, and may check that it has all the rest.
+// request gives a replica rows, offers it others, and may check that it has all the rest.
 type request struct {
-	shelf Shelf
+	shard Shard
 	flags uint64
-	// named is a hash of the keepers that the receiver last named. Before it has, it is of those that the sender expects, which are not sent.
+	// named is a hash of the replicas that the receiver last named. Before it has, it is of those that the sender expects, which are not sent.
 	named    uint16
 	expected []link.Peer
 	rows     []Row
@@ -55,7 +55,7 @@ type request struct {
 	check       check
 }
 
-// check is a digest of the keys and weights of some of a shelf's rows.
+// check is a digest of the keys and weights of some of a shard's rows.
 type check struct {
 	// It covers the periods that lie between from and to, and the sources that have one of these hashes, if there are any.
 	from, to int64
@@ -68,8 +68,8 @@ type check struct {
 // The flags of a response.
 const (
 	differs  = 1 << iota // the check has failed, and buckets follow
-	releases             // the sender is no keeper, and all that are have the receiver's rows
-	renames              // the keepers are not those last named, and follow
+	releases             // the sender is no replica, and all that are have the receiver's rows
+	renames              // the replicas are not those last named, and follow
 	unsaved              // the sender is stopping, and the receiver's disk has not taken the rows in time
 	prompt               // the receiver's store is Prompt
 	plain                // it has no floors and wants nothing, so those fields are left out
@@ -78,7 +78,7 @@ const (
 // response is the reply to a request.
 type response struct {
 	flags byte
-	// floors say which rows the keeper has no room for.
+	// floors say which rows the replica has no room for.
 	floors floors
 	// capacity is the number of bits in its ceiling.
 	capacity byte
@@ -97,7 +97,7 @@ func (c *check) covers(e *entry) bool {
 	return e.Start >= c.from && e.End() <= c.to && (len(c.scope) == 0 || slices.Contains(c.scope, e.hash()))
 }
 
-// bucket numbers the part of a shelf that is compared as one: a quarter of an hour's minutes, or a day's hours.
+// bucket numbers the part of a shard that is compared as one: a quarter of an hour's minutes, or a day's hours.
 func (p Period) bucket() int {
 	if p.Span <= Minute {
 		return int(p.Start/900) << 1
@@ -129,7 +129,7 @@ func readSeconds(r *wire.Reader) int64 {
 }
 
 // digests returns the digest of each bucket that a check covers, and their sum.
-func (sh *shelf) digests(c *check) (buckets map[int]uint64, sum uint64) {
+func (sh *shard) digests(c *check) (buckets map[int]uint64, sum uint64) {
 	buckets = map[int]uint64{}
 	for i := range sh.rows {
 		if e := &sh.rows[i]; c.covers(e) {
@@ -154,10 +154,10 @@ func readRows(r *wire.Reader, limit int) []Row {
 	return readList(r, limit, func() Row { return Row{Key: ReadKey(r), Weight: r.Uvarint(), Body: bytes.Clone(r.Bytes(r.Len()))} })
 }
 
-func readShelf(r *wire.Reader) Shelf {
-	name := Shelf(readSource(r))
+func readShard(r *wire.Reader) Shard {
+	name := Shard(readSource(r))
 	if name.Level == Process || name.Level == Live {
-		r.Fail("no such shelf")
+		r.Fail("no such shard")
 	}
 	return name
 }
@@ -189,7 +189,7 @@ func (q *request) append(b []byte, from Source) []byte {
 		b[flagsAt] |= bare
 		b = appendBare(b, q.rows[0], from)
 	} else {
-		b = appendRows(appendRows(Source(q.shelf).Append(b), q.rows), q.offers)
+		b = appendRows(appendRows(Source(q.shard).Append(b), q.rows), q.offers)
 	}
 	if q.flags&oneSided != 0 {
 		b = wire.AppendInt(b, int(q.oneSidedFor/time.Second))
@@ -232,9 +232,9 @@ func readRequest(r *wire.Reader, from Source) *request {
 	}
 	if q.flags&bare != 0 {
 		q.rows = []Row{readBare(r, from)}
-		q.shelf = q.rows[0].Shelf()
+		q.shard = q.rows[0].Shard()
 	} else {
-		q.shelf, q.rows, q.offers = readShelf(r), readRows(r, maxRows), readRows(r, maxOffers)
+		q.shard, q.rows, q.offers = readShard(r), readRows(r, maxRows), readRows(r, maxOffers)
 	}
 	if q.flags&oneSided != 0 {
 		q.oneSidedFor = time.Duration(r.Int(int(mergesIn/time.Second))) * time.Second
@@ -247,8 +247,8 @@ func readRequest(r *wire.Reader, from Source) *request {
 		}
 	}
 	for _, row := range slices.Concat(q.rows, q.offers) {
-		if row.Shelf() != q.shelf || (row.Level >= Live) != (row.Span == Epoch) || row.Booked != 0 && (row.Level > Fleet || row.Span == Day) {
-			r.Fail("a row is on the wrong shelf")
+		if row.Shard() != q.shard || (row.Level >= Live) != (row.Span == Epoch) || row.Booked != 0 && (row.Level > Fleet || row.Span == Day) {
+			r.Fail("a row is on the wrong shard")
 		}
 	}
 	return q

@@ -9,9 +9,9 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// A process's newest row has the only copy of a closed epoch, so it does not wait for keepers that may have failed. It leaves by leastPhase
-// after the close, or as soon as it is made, for the first keeper, which passes it to the next. Whichever of the two has no reply after ownPatience
-// gives it to the other keepers, and then every spareGap to peers that it has just heard, until two nodes beside its maker have it.
+// A process's newest row has the only copy of a closed epoch, so it does not wait for replicas that may have failed. It leaves by leastPhase
+// after the close, or as soon as it is made, for the primary, which passes it to the next. Whichever of the two has no reply after ownPatience
+// gives it to the other replicas, and then every spareGap to peers that it has just heard, until two nodes beside its maker have it.
 const (
 	ownPatience, spareGap = time.Second, 500 * time.Millisecond
 	spareRounds           = 6
@@ -45,19 +45,19 @@ type uncopied struct {
 	// lacks is how many more peers should have it, beside holders. asked have been sent a spare copy.
 	lacks          int
 	holders, asked []ident.ID
-	// Round 0 is for the first keeper, and 1 for the others. The next is due at dueAt.
+	// Round 0 is for the primary, and 1 for the others. The next is due at dueAt.
 	round int
 	dueAt time.Duration
 }
 
-// ReturnsIn is how long the rows that a stop has left with any peer may take to reach their keepers.
+// ReturnsIn is how long the rows that a stop has left with any peer may take to reach their replicas.
 const ReturnsIn = 4 * beat
 
 // Release has the node's own rows leave now. It is for when the live answer no longer needs the link: at the close
 // they would double the wait on busy hosts.
 func (s *Service) Release() {
-	if at, ok := s.locate(Source{ID: s.Link.Self().ID}.Shelf()); ok && !s.stopping && s.Joined() && !s.Link.Strained() {
-		s.offer(s.shelves[at])
+	if at, ok := s.locate(Source{ID: s.Link.Self().ID}.Shard()); ok && !s.stopping && s.Joined() && !s.Link.Strained() {
+		s.offer(s.shards[at])
 	}
 }
 
@@ -106,7 +106,7 @@ func (s *Service) stepCopying() time.Duration {
 	next := clock.Never
 	s.copying.rows = slices.DeleteFunc(s.copying.rows, func(u *uncopied) bool {
 		if s.Now.Mono >= u.dueAt {
-			sh := s.held(u.Shelf())
+			sh := s.held(u.Shard())
 			switch {
 			case s.stopping || !s.Joined() || len(sh.rows) == 0 || u.round > spareRounds || s.yields() || s.Link.Narrow() && u.holders != nil:
 				return true
@@ -125,8 +125,8 @@ func (s *Service) stepCopying() time.Duration {
 	return next
 }
 
-// sendSpares gives a row to further peers. One that is no keeper passes it on to those, as it would any row.
-func (s *Service) sendSpares(sh *shelf, u *uncopied) {
+// sendSpares gives a row to further peers. One that is no replica passes it on to those, as it would any row.
+func (s *Service) sendSpares(sh *shard, u *uncopied) {
 	isAwaited := func(p link.Peer) bool {
 		return slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.Peer == p && t.busy })
 	}
@@ -142,7 +142,7 @@ func (s *Service) sendSpares(sh *shelf, u *uncopied) {
 	peers = slices.DeleteFunc(slices.Clone(peers), func(p link.Peer) bool {
 		return p.ID == u.ID || p.ID == s.Link.Self().ID || s.passed[p] != nil || slices.Contains(slices.Concat(u.holders, u.asked), p.ID) || isAwaited(p)
 	})
-	q := &request{shelf: sh.name, flags: spareCopy, rows: []Row{u.Row}}
+	q := &request{shard: sh.name, flags: spareCopy, rows: []Row{u.Row}}
 	for _, p := range peers[:min(len(peers), u.lacks)] {
 		u.asked = append(u.asked, p.ID)
 		sent := &spare{Key: u.Key, weight: u.Weight}

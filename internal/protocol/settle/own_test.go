@@ -5,12 +5,12 @@ import (
 	"time"
 )
 
-func TestARowLeavesThoughItsFirstKeeperHasJustFailed(t *testing.T) {
+func TestARowLeavesThoughItsPrimaryHasJustFailed(t *testing.T) {
 	f := newFleet(t, 19, 20)
 	f.epochs(8)
 	f.run(beat)
 	for _, n := range f.nodes {
-		if sh := n.service.held(n.minute.Shelf()); !sh.first {
+		if sh := n.service.held(n.minute.Shard()); !sh.first {
 			f.nodes[sh.ties[0].Addr.AddrPort().Addr().As4()[3]].crash()
 			f.epoch()
 			f.run(4600 * time.Millisecond)
@@ -40,7 +40,7 @@ func TestVersionsOfALargeRowDoNotQueueUpInMemory(t *testing.T) {
 		}
 		most = max(most, held)
 	}
-	// One for each of three keepers, and two spares.
+	// One for each of three replicas, and two spares.
 	if most/size > 5 || most < size {
 		t.Errorf("%d copies were on their way at once", most/size)
 	}

@@ -13,7 +13,7 @@ const (
 )
 
 // pace says how much a strained node can spare. Strain alone does not show that: a busy host's timers are late for good,
-// and a keeper that sent less than it is given would never catch up. So it goes by whether the live answers suffer.
+// and a replica that sent less than it is given would never catch up. So it goes by whether the live answers suffer.
 type pace struct {
 	// rate was earned by the timely answers up to epoch.
 	rate  int

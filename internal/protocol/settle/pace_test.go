@@ -47,7 +47,7 @@ func TestHostsThatStayBusyCatchUpOnceTheirAnswersAreTimely(t *testing.T) {
 	f.nodes[0].expect(nil)
 }
 
-// backlog gives a node some rows of 100 KB for a shelf.
+// backlog gives a node some rows of 100 KB for a shard.
 func (n *testNode) backlog(of Source, rows int) {
 	for i := range int64(rows) {
 		key := Key{Source: of, Period: Period{Start: int64(testStart/time.Second) - 60*(i+1), Span: Minute}}
@@ -91,7 +91,7 @@ func TestAStrainedNodeWithTimelyAnswersSendsEachClosedEpoch(t *testing.T) {
 		f.run(3 * time.Second)
 		for _, n := range f.nodes {
 			has := func(o *testNode) bool {
-				return o != n && o.service.held(n.minute.Shelf()).weight(n.minute.Key) == n.minute.Weight
+				return o != n && o.service.held(n.minute.Shard()).weight(n.minute.Key) == n.minute.Weight
 			}
 			if !slices.ContainsFunc(f.nodes, has) {
 				t.Fatalf("epoch %d of a minute is on its node alone", n.minute.Weight)
@@ -112,24 +112,24 @@ func TestNoRowLeavesWhileAnOverloadIsNew(t *testing.T) {
 	}
 }
 
-func TestABacklogOnLowShelvesDoesNotShutOutAHighOne(t *testing.T) {
-	f, n, keeper := strainedPair(t, false)
+func TestABacklogOnLowShardsDoesNotShutOutAHighOne(t *testing.T) {
+	f, n, replica := strainedPair(t, false)
 	for cluster := range uint64(4) {
 		n.backlog(Source{ID: ident.ID{Region: n.ID.Region, Node: cluster << 60}, Boot: 1}, 20)
 	}
 	f.strainedFor(time.Minute, 0, false)
 	n.backlog(Source{Level: Fleet}, 1)
 	f.strainedFor(5*time.Minute, 0, false)
-	if len(keeper.service.held(HistoryShelf(0)).rows) == 0 {
+	if len(replica.service.held(TopShard(0)).rows) == 0 {
 		t.Error("the fleet's row has not left")
 	}
 }
 
-func TestADeadKeeperGetsFewRequests(t *testing.T) {
+func TestADeadReplicaGetsFewRequests(t *testing.T) {
 	f := newFleet(t, 1, 2)
-	n, keeper := f.nodes[0], f.nodes[1]
+	n, replica := f.nodes[0], f.nodes[1]
 	f.epochs(3)
-	keeper.crash()
+	replica.crash()
 	for cluster := range uint64(200) {
 		key := Key{Source: Source{ID: ident.ID{Region: n.ID.Region, Node: cluster << 54}, Boot: 1}, Period: MinuteOf(testEpochs, testEpochs.At(testStart-time.Minute))}
 		n.service.Put(Row{Key: key, Weight: 1, Body: []byte{}})
@@ -140,7 +140,7 @@ func TestADeadKeeperGetsFewRequests(t *testing.T) {
 		most = max(most, len(n.service.calls.open))
 	}
 	if most == 0 || most > window/requestWeight {
-		t.Errorf("%d requests to a dead keeper were open at once", most)
+		t.Errorf("%d requests to a dead replica were open at once", most)
 	}
 }
 
@@ -166,28 +166,28 @@ func TestAStopWithdrawsTheRowsThatQueue(t *testing.T) {
 	}
 }
 
-func TestAStrainedNodeFindsThatAKeeperIsBack(t *testing.T) {
-	f, n, keeper := strainedPair(t, true)
-	n.service.passOver(keeper.Peer)
+func TestAStrainedNodeFindsThatAReplicaIsBack(t *testing.T) {
+	f, n, replica := strainedPair(t, true)
+	n.service.passOver(replica.Peer)
 	f.strainedFor(20*time.Second, 0, true)
-	if n.service.passed[keeper.Peer] != nil {
-		t.Error("it still passes the keeper over")
+	if n.service.passed[replica.Peer] != nil {
+		t.Error("it still passes the replica over")
 	}
 }
 
 func TestAReplyEndsWhenItsReaderHasGivenUp(t *testing.T) {
 	f := newFleet(t, 1, 2)
-	reader, keeper := f.nodes[0], f.nodes[1]
-	keeper.service.Offload = func(job, done func()) {
+	reader, replica := f.nodes[0], f.nodes[1]
+	replica.service.Offload = func(job, done func()) {
 		f.after(readFor-100*time.Millisecond, func() {
 			job()
 			done()
-			keeper.step()
+			replica.step()
 		})
 	}
-	keeper.service.Joined = func() bool { return false } // so that it sends no rows of its own accord
-	keeper.putLongMinute(1_500_000)
-	reader.service.call(keeper.Peer, link.KindRead, Query{Shelf: HistoryShelf(0), To: never}.append([]byte{fetches, byte(local)}), readFor, func(*reply) {})
+	replica.service.Joined = func() bool { return false } // so that it sends no rows of its own accord
+	replica.putLongMinute(1_500_000)
+	reader.service.call(replica.Peer, link.KindRead, Query{Shard: TopShard(0), To: never}.append([]byte{fetches, byte(local)}), readFor, func(*reply) {})
 	reader.step()
 	if f.run(time.Minute); f.bytes < 100_000 || f.bytes > 2_000_000 {
 		t.Errorf("%d bytes of its 6 MB were sent", f.bytes)
@@ -205,7 +205,7 @@ func TestWholeAnswersThatTakeHalfAnEpochKeepTheRate(t *testing.T) {
 	}
 }
 
-// A node and its first keeper are neighbours, and may well vanish together.
+// A node and its primary are neighbours, and may well vanish together.
 func TestAStrainedNodesClosedEpochIsSoonOnTwoOthers(t *testing.T) {
 	f := newFleet(t, 1, 6, 2, 1)
 	f.strainedFor(time.Minute, 0, true)

@@ -13,13 +13,13 @@ import (
 	"peerstat/internal/base/wire"
 )
 
-// HistoryKeepers is how many nodes keep each shelf of the history.
-var HistoryKeepers = HistoryShelf(0).copies()
+// HistoryReplicas is how many nodes keep each top shard.
+var HistoryReplicas = TopShard(0).copies()
 
-// ErrUnreached is the result of a read that no keeper answered in time.
+// ErrUnreached is the result of a read that no replica answered in time.
 var ErrUnreached = errors.New("no node that keeps the fleet's history has answered")
 
-// errTooSlow is ErrUnreached for a read that a keeper has taken on, and has not finished in time.
+// errTooSlow is ErrUnreached for a read that a replica has taken on, and has not finished in time.
 var errTooSlow error = tooSlow{}
 
 type tooSlow struct{}
@@ -36,10 +36,10 @@ const maxResult = 8<<20 - 64<<10
 // ErrTooLarge is the result of a read that does not fit one message.
 var ErrTooLarge = errors.New("the result would be over 8 MiB, so name fewer metrics with metric, or ask for fewer steps")
 
-// Query asks a shelf's keepers for a stretch of time. The result has a row for each step that has any figures, oldest
-// first, whose Start is the step's. A history shelf gives the best of its rows. Any other gives each source apart.
+// Query asks a shard's replicas for a stretch of time. The result has a row for each step that has any figures, oldest
+// first, whose Start is the step's. A top shard gives the best of its rows. Any other gives each source apart.
 type Query struct {
-	Shelf Shelf
+	Shard Shard
 	// From and To are in seconds since 1970. The rows that lie wholly between them are read, so an end that cuts
 	// a minute takes that minute's Live rows, and one that cuts an hour whose minutes have expired takes none of it.
 	From, To int64
@@ -49,27 +49,27 @@ type Query struct {
 	Metrics []string
 	// Labels, if there are any, are the only ones that the result must tell apart. No label is named "".
 	Labels []string
-	// Of, if not zero, is the only node whose rows are needed of a cluster's shelf.
+	// Of, if not zero, is the only node whose rows are needed of a cluster's shard.
 	Of ident.ID
-	// Members, if there are any, ask a cluster's shelf for their rows of the period between From and To, as they are.
+	// Members, if there are any, ask a cluster's shard for their rows of the period between From and To, as they are.
 	Members ident.Ranges
 	// Cuts is set if an end that cuts an hour whose minutes are gone is to take the counters of its whole quarters. It needs a Step of zero.
 	Cuts bool
-	// youngFrom, if not zero, is the start of the first hour that may still be on its way up the tree, and whose minutes the keeper has.
+	// youngFrom, if not zero, is the start of the first hour that may still be on its way up the tree, and whose minutes the replica has.
 	youngFrom int64
 	// expiredTo is the time by which an hour must have ended for its minutes to have expired.
 	expiredTo int64
 }
 
 func (q Query) append(b []byte) []byte {
-	b = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(Source(q.Shelf).Append(b), q.From), q.To), q.Step)
+	b = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(Source(q.Shard).Append(b), q.From), q.To), q.Step)
 	for _, names := range [...][]string{q.Metrics, q.Labels} {
 		b = wire.AppendInt(b, len(names))
 		for _, name := range names {
 			b = wire.AppendBytes(b, name)
 		}
 	}
-	if q.Shelf.Level == Cluster {
+	if q.Shard.Level == Cluster {
 		b = appendMembers(q.Of.Append(b), q.Members)
 	}
 	if q.Cuts {
@@ -80,8 +80,8 @@ func (q Query) append(b []byte) []byte {
 
 func readQuery(r *wire.Reader) Query {
 	names := func() []string { return readList(r, r.Len(), func() string { return string(r.Bytes(r.Len())) }) }
-	q := Query{Shelf: readShelf(r), From: r.Varint(), To: r.Varint(), Step: r.Varint(), Metrics: names(), Labels: names()}
-	if q.Shelf.Level == Cluster {
+	q := Query{Shard: readShard(r), From: r.Varint(), To: r.Varint(), Step: r.Varint(), Metrics: names(), Labels: names()}
+	if q.Shard.Level == Cluster {
 		q.Of, q.Members = ident.ReadID(r), readMembers(r)
 	}
 	q.Cuts = r.Len() > 0 && r.Bool()
@@ -108,7 +108,7 @@ func (q Query) hasInOneStep(from, to int64) bool {
 }
 
 // weigh returns the weight of the rows that a query could use.
-func (sh *shelf) weigh(q Query) (weight uint64) {
+func (sh *shard) weigh(q Query) (weight uint64) {
 	for i := range sh.rows {
 		if e := &sh.rows[i]; e.Start >= q.From && e.End() <= q.To || q.cutOf(e.Period) != (Cut{}) {
 			weight += e.plainWeight(e.weight)
@@ -180,7 +180,7 @@ func (s *Service) watchDisk(l *loader, passes uint64, ended *bool, hung func()) 
 	})
 }
 
-// readKept is readLocal for rows that other keepers have too. While the disk hangs it fails, so that those are asked.
+// readKept is readLocal for rows that other replicas have too. While the disk hangs it fails, so that those are asked.
 func (s *Service) readKept(q Query, abandoned *atomic.Bool, done func([]Row, error)) {
 	if s.reads.hung > 0 || max(q.From, 0) < s.unreadable.unlistedTo {
 		done(nil, ErrUnreached)
@@ -218,11 +218,11 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 		done(s.evictedTo(), nil)
 		return
 	}
-	index, figures, isOneSided := slices.Clone(s.held(q.Shelf).rows), s.Figures, q.Step != Verbatim && s.readsOneSided(q)
+	index, figures, isOneSided := slices.Clone(s.held(q.Shard).rows), s.Figures, q.Step != Verbatim && s.readsOneSided(q)
 	q.youngFrom = max(int64((s.Now.Wall-recentFor-time.Hour)/time.Second), s.room.floors[readMinutes])
 	q.expiredTo = int64((s.Now.Wall - MinutesFor) / time.Second)
 	var subtotals map[Key]subtotal
-	if q.Shelf.Level == History {
+	if q.Shard.Level == History {
 		subtotals = maps.Clone(s.subtotals.held)
 	}
 	var rows []Row
@@ -258,8 +258,8 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 			continue
 		}
 		key := Key{Source: k.Source}
-		if key.Start, _ = q.step(Period{Start: max(k.Start, q.From)}); q.Shelf.Level == History {
-			key.Source = Source(q.Shelf)
+		if key.Start, _ = q.step(Period{Start: max(k.Start, q.From)}); q.Shard.Level == History {
+			key.Source = Source(q.Shard)
 		}
 		if parts[key] = append(parts[key], k); len(parts[key]) == 1 {
 			keys = append(keys, key)
@@ -289,8 +289,8 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 func (q Query) cover(index []entry) (rows []Row) {
 	// The rows of one stream and span are read together, whatever their bookings.
 	stream := func(k Key, span Span) Key {
-		if q.Shelf.Level == History {
-			k.Source = Source(q.Shelf)
+		if q.Shard.Level == History {
+			k.Source = Source(q.Shard)
 		}
 		return Key{Source: k.Source, Period: k.In(span)}
 	}
@@ -303,7 +303,7 @@ func (q Query) cover(index []entry) (rows []Row) {
 		}
 		if whole, ok := e.rolledInto(); ok {
 			lacks[whole] += int64(e.weightIn(whole, e.weight))
-			// A slice has no row of a minute with none of its metrics. So a region's hour may outweigh its minutes, and yet lack a process.
+			// A metric shard has no row of a minute with none of its metrics. So a region's hour may outweigh its minutes, and yet lack a process.
 			doubted[whole] = e.Level == Region && e.Span == Minute && e.Booked == 0 && q.youngFrom > 0 && whole.Start >= q.youngFrom
 		}
 	}

@@ -20,7 +20,7 @@ const (
 	shareFor, maxSharedBytes = 2 * time.Second, 16 << 20
 	// maxReads bounds the different reads under way, and maxWaiters those who wait for one.
 	maxReads, maxWaiters = 2048, 2048
-	// In a fleet of over directReaders, reads go through the region's keeper, so that no node is asked by all.
+	// In a fleet of over directReaders, reads go through the region's replica, so that no node is asked by all.
 	// In one of over regionReaders they also go through the block's and the group's.
 	directReaders, regionReaders = 500, 5000
 )
@@ -28,14 +28,14 @@ const (
 // errBusy refuses a read for want of room.
 var errBusy = errors.New("too many different windows are being read at once")
 
-// A read has stages. From Block to Group a node asks the first keeper of its own shelf at that level to read for it, and
-// at Fleet that of the shelf to be read. At History it asks all that shelf's keepers, and at local it reads its own rows.
+// A read has stages. From Block to Group a node asks the primary of its own shard at that level to read for it, and
+// at Fleet that of the shard to be read. At History it asks all that shard's replicas, and at local it reads its own rows.
 const local = Live
 
 type reads struct {
 	open  []*read
-	hints map[Shelf]hint
-	// hung counts the reads that the disk holds up, and that have been left to other keepers.
+	hints map[Shard]hint
+	// hung counts the reads that the disk holds up, and that have been left to other replicas.
 	hung int
 	// served has the fetches that got a long reply, and when that lapses.
 	served map[fetchID]time.Duration
@@ -67,19 +67,19 @@ type read struct {
 	rows    []Row
 	// until is when it gives up, and later when its result is no longer shared.
 	until time.Duration
-	// isTaken reports whether a keeper is working on it. Ended is set once it has a result.
+	// isTaken reports whether a replica is working on it. Ended is set once it has a result.
 	isTaken func() bool
 	ended   atomic.Bool
 }
 
-// Read asks a shelf's keepers, and takes the answer of the one whose rows weigh most. It calls done once.
+// Read asks a shard's replicas, and takes the answer of the one whose rows weigh most. It calls done once.
 // A cluster's newest rows may be anywhere, so for those it joins the answers of all whom it asks. A source may then come twice.
 // The rows are shared, and must not be changed.
 func (s *Service) Read(q Query, done func([]Row, error)) {
 	stage := Fleet
-	if q.Shelf.Level > Region {
+	if q.Shard.Level > Region {
 		stage = s.stageAfter(Cluster)
-	} else if q.Shelf.Level == Cluster {
+	} else if q.Shard.Level == Cluster {
 		stage = History
 	}
 	q.Metrics = slices.Compact(slices.Sorted(slices.Values(q.Metrics)))
@@ -121,7 +121,7 @@ func (s *Service) read(q Query, stage Level, done func([]Row, error)) {
 		}
 		s.finish(r, nil, ErrUnreached)
 	})
-	if stage != local && (!s.held(q.Shelf).isAgreed() || s.readsOneSided(q)) {
+	if stage != local && (!s.held(q.Shard).isAgreed() || s.readsOneSided(q)) {
 		s.search(r, q, stage)
 		return
 	}
@@ -135,10 +135,10 @@ func (s *Service) read(q Query, stage Level, done func([]Row, error)) {
 	})
 }
 
-// isAgreed reports whether the node is the first keeper, and the others had the same rows when last checked.
+// isAgreed reports whether the node is the primary, and the others had the same rows when last checked.
 // What is read of the answers is final, and a cluster is read for its newest rows, so for those that is too long ago.
-func (sh *shelf) isAgreed() bool {
-	return sh.first && sh.name != AnswersShelf && sh.name.Level != Cluster && len(sh.ties) > 0 && !slices.ContainsFunc(sh.ties, func(t *tie) bool { return !t.checked || !t.agreed })
+func (sh *shard) isAgreed() bool {
+	return sh.first && sh.name != AnswersShard && sh.name.Level != Cluster && len(sh.ties) > 0 && !slices.ContainsFunc(sh.ties, func(t *tie) bool { return !t.checked || !t.agreed })
 }
 
 func (s *Service) finish(r *read, rows []Row, err error) {
@@ -171,8 +171,8 @@ func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 	switch {
 	case r.Err() != nil:
 	case form == weighs:
-		sh := s.held(q.Shelf)
-		named, _ := s.choose(q.Shelf, q.Shelf.copies(), sh.known(), nil)
+		sh := s.held(q.Shard)
+		named, _ := s.choose(q.Shard, q.Shard.copies(), sh.known(), nil)
 		body := appendPeers(binary.AppendUvarint(s.replyHead(id), sh.weigh(q)), named)
 		if isOneSided := q.To > 0 && s.readsOneSided(q); isOneSided || s.isAiling() {
 			body = wire.AppendBool(wire.AppendBool(body, s.isAiling()), isOneSided)

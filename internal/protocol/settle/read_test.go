@@ -11,12 +11,12 @@ import (
 
 func TestAFetchThatComesThreeTimesGetsOneReply(t *testing.T) {
 	f := newFleet(t, 1, 2)
-	reader, keeper := f.nodes[0], f.nodes[1]
-	keeper.service.Joined = func() bool { return false } // so that it sends no rows of its own accord
-	keeper.putLongMinute(100_000)
-	fetch := Query{Shelf: HistoryShelf(0), To: never}.append([]byte{0, 1, fetches, byte(local)})
+	reader, replica := f.nodes[0], f.nodes[1]
+	replica.service.Joined = func() bool { return false } // so that it sends no rows of its own accord
+	replica.putLongMinute(100_000)
+	fetch := Query{Shard: TopShard(0), To: never}.append([]byte{0, 1, fetches, byte(local)})
 	for range 3 {
-		reader.link.Send(keeper.Peer, link.KindRead, fetch)
+		reader.link.Send(replica.Peer, link.KindRead, fetch)
 		reader.step()
 		f.run(100 * time.Millisecond)
 	}
@@ -32,7 +32,7 @@ func TestASlowReadSaysSoAndEndsOnceNobodyWaits(t *testing.T) {
 	f.run(time.Minute)
 	var job, done func()
 	n.service.Store, n.service.Offload = counting{n.store, &loaded}, func(j, d func()) { job, done = j, d }
-	_, err := n.read(Query{Shelf: HistoryShelf(0), To: never})
+	_, err := n.read(Query{Shard: TopShard(0), To: never})
 	if !errors.Is(err, ErrUnreached) || err.Error() != errTooSlow.Error() {
 		t.Errorf("the read ended with %v", err)
 	}
@@ -58,7 +58,7 @@ func TestLiveRowsThatCannotFitAMessageAreNotAllLoaded(t *testing.T) {
 	for i := range uint32(40) {
 		index = append(index, entry{Key: LiveKey(testEpochs, int64(i/10), uint8(i%10), 1), weight: 1})
 	}
-	read, q := 0, Query{Shelf: HistoryShelf(0), To: never, Step: Verbatim}
+	read, q := 0, Query{Shard: TopShard(0), To: never, Step: Verbatim}
 	if _, _, err := q.answer(index, nil, counting{read: &read}, nil); !errors.Is(err, ErrTooLarge) || read > 8 {
 		t.Errorf("%d MiB were loaded, for the result %v", read, err)
 	}
@@ -89,9 +89,9 @@ func (h hanging) Get(Key) (Row, error) {
 	return Row{}, ErrNoRow
 }
 
-func TestAKeeperWhoseDiskHangsLeavesReadsToTheOthers(t *testing.T) {
+func TestAReplicaWhoseDiskHangsLeavesReadsToTheOthers(t *testing.T) {
 	for hung := range 5 {
-		f, q := newFleet(t, 1, 5), Query{Shelf: HistoryShelf(0), To: never}
+		f, q := newFleet(t, 1, 5), Query{Shard: TopShard(0), To: never}
 		f.nodes[0].putLongMinute(10)
 		f.run(5 * time.Minute)
 		s := f.nodes[hung].service
@@ -121,7 +121,7 @@ func TestAReadOfOneNodeLeavesOutItsNeighbours(t *testing.T) {
 	f.epochs(12)
 	shared := 0
 	for _, n := range f.nodes {
-		q := Query{Shelf: Source{ID: n.ID}.Shelf(), To: never}
+		q := Query{Shard: Source{ID: n.ID}.Shard(), To: never}
 		isOthers := func(r Row) bool { return r.ID != n.ID }
 		if all, _ := n.read(q); slices.ContainsFunc(all, isOthers) {
 			shared++
@@ -132,6 +132,6 @@ func TestAReadOfOneNodeLeavesOutItsNeighbours(t *testing.T) {
 		}
 	}
 	if shared == 0 {
-		t.Error("no shelf has two nodes")
+		t.Error("no shard has two nodes")
 	}
 }

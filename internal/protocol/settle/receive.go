@@ -9,7 +9,7 @@ import (
 
 // This is the receiver's side of the requests that sync.go makes: it stores their rows, and says which others it wants.
 
-// serveSync takes a peer's rows, whether or not this node is a keeper, and says which others it wants.
+// serveSync takes a peer's rows, whether or not this node is a replica, and says which others it wants.
 func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	id := r.Uint16()
 	if id == 0 {
@@ -20,7 +20,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if r.Err() != nil {
 		return
 	}
-	sh, back := s.held(q.shelf), &tie{}
+	sh, back := s.held(q.shard), &tie{}
 	if at := slices.IndexFunc(sh.ties, func(t *tie) bool { return t.ID == from.ID && (t.boot == from.Boot || t.boot == 0) }); at >= 0 { // It may be a clone.
 		back = sh.ties[at]
 	}
@@ -30,17 +30,17 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 		s.replyNow(from.Peer, s.replyHeadAs(id, false))
 		return
 	}
-	if q.shelf.Level == Group || q.shelf.Level == History {
+	if q.shard.Level == Group || q.shard.Level == History {
 		s.followLag(q.check.lag)
 	}
-	// A new keeper has only what the first has sent it. To check that, and send the open rows back, would double the cost of each new tie.
-	isNew := len(sh.rows)+len(sh.ties) == 0 && q.flags&(spareCopy|stops) == spareCopy && q.shelf != AnswersShelf
+	// A new replica has only what the first has sent it. To check that, and send the open rows back, would double the cost of each new tie.
+	isNew := len(sh.rows)+len(sh.ties) == 0 && q.flags&(spareCopy|stops) == spareCopy && q.shard != AnswersShard
 	if isNew {
 		back = &tie{Peer: from.Peer, bit: 1, boot: from.Boot, checked: true, checkedAt: s.Now.Mono}
 	}
 	for _, row := range q.rows {
 		if s.takeRow(row, q, back) {
-			if sh = s.held(q.shelf); isNew {
+			if sh = s.held(q.shard); isNew {
 				sh.ties = []*tie{back}
 			}
 			if row.Level == Process && row.ID == from.ID && q.flags&(stops|spareCopy) == 0 && s.Joined() && !s.Link.Narrow() {
@@ -49,7 +49,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 			}
 		}
 	}
-	s.answers.sharing = s.answers.sharing || q.shelf == AnswersShelf && !s.stopping // The sender relies on this copy.
+	s.answers.sharing = s.answers.sharing || q.shard == AnswersShard && !s.stopping // The sender relies on this copy.
 	if q.flags&(stops|orphans) != 0 && len(sh.rows) > 0 && !s.stopping && s.Joined() {
 		if q.flags&stops != 0 {
 			s.passOver(from.Peer)
@@ -78,18 +78,18 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	}
 }
 
-// passesOn reports whether the node gives the other keepers a shelf's new rows at once.
-func (sh *shelf) passesOn() bool { return sh.first && sh.name != AnswersShelf }
+// passesOn reports whether the node gives the other replicas a shard's new rows at once.
+func (sh *shard) passesOn() bool { return sh.first && sh.name != AnswersShard }
 
 // takeRow stores one of a request's rows, if the node wants it. A node that stops wants none, and its reply declines.
 func (s *Service) takeRow(row Row, q *request, back *tie) bool {
-	sh, isEntrusted := s.held(q.shelf), q.flags&stops != 0
+	sh, isEntrusted := s.held(q.shard), q.flags&stops != 0
 	isRival := s.isRival(sh, row)
 	if !s.wants(sh, row) || s.stopping || isRival && s.rivals.bytes > maxRivalBytes {
 		return false
 	}
 	s.takeOneSided(row, q.oneSidedFor)
-	s.admit(row, func(sh *shelf, e *entry) {
+	s.admit(row, func(sh *shard, e *entry) {
 		if e.entrusted = isEntrusted; !back.cut && e.weight == row.Weight {
 			e.unsent &^= back.bit
 		}
@@ -101,7 +101,7 @@ func (s *Service) takeRow(row Row, q *request, back *tie) bool {
 }
 
 // replyOnceSaved answers a peer that is stopping. If only the reply were lost, that would wait for it as for a slow disk.
-func (s *Service) replyOnceSaved(to link.Peer, id uint16, sh *shelf, q *request, a *response) {
+func (s *Service) replyOnceSaved(to link.Peer, id uint16, sh *shard, q *request, a *response) {
 	deliver := func(saved bool) {
 		if !saved {
 			a.flags |= unsaved
@@ -116,7 +116,7 @@ func (s *Service) replyOnceSaved(to link.Peer, id uint16, sh *shelf, q *request,
 	}
 }
 
-func (s *Service) serveCheck(from link.Sender, sh *shelf, back *tie, q *request, a *response) {
+func (s *Service) serveCheck(from link.Sender, sh *shard, back *tie, q *request, a *response) {
 	var sum uint64
 	if a.buckets, sum = sh.digests(&q.check); sum != q.check.digest {
 		a.flags |= differs
@@ -131,7 +131,7 @@ func (s *Service) serveCheck(from link.Sender, sh *shelf, back *tie, q *request,
 	}
 }
 
-func (s *Service) wants(sh *shelf, row Row) bool {
+func (s *Service) wants(sh *shard, row Row) bool {
 	if s.isRival(sh, row) {
 		return !s.rivals.has(row) && s.hasRoomFor(row.Key)
 	}

@@ -24,7 +24,7 @@ type early struct {
 
 // earlyRows returns those of the minutes that start from one second to another.
 func (s *Service) earlyRows(from, to int64) (rows []early) {
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		for at, _ := sh.search(Key{Period: Period{Start: from, Span: Minute}}); at < len(sh.rows) && sh.rows[at].Span == Minute && sh.rows[at].Start <= to; at++ {
 			if e := &sh.rows[at]; e.Booked == 0 { // Dated rows cover nobody.
 				rows = append(rows, early{e.Key, e.weight, s.Epochs.At(s.Now.Wall)})
@@ -68,7 +68,7 @@ func (s *Service) reopenEarlyRows() {
 		r.working = false
 		s.missed(missed)
 		for _, row := range reopened {
-			s.keep(s.shelf(row.Shelf()), row)
+			s.keep(s.shard(row.Shard()), row)
 		}
 	})
 }

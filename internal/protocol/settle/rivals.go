@@ -19,7 +19,7 @@ import (
 const (
 	// Members are fetched for a rival that has stood for mergeAfter.
 	mergeAfter = 4 * beat
-	// One fetch asks at most maxFetches shelves.
+	// One fetch asks at most maxFetches shards.
 	maxFetches = 64
 	// Peers' copies are left out while rivals take maxRivalBytes, and are offered again later. Each counts as rivalBytes more than its body.
 	maxRivalBytes, rivalBytes = 16 << 20, 256
@@ -46,7 +46,7 @@ type version struct {
 type rival struct {
 	Row
 	// stored is called if it replaces the copy held.
-	stored func(*shelf, *entry)
+	stored func(*shard, *entry)
 	// against is the weight of the copy with which it was last compared. Of the members of the two, apart are in only one.
 	against uint64
 	apart   ident.Ranges
@@ -55,7 +55,7 @@ type rival struct {
 }
 
 // isRival reports whether a row's members must be compared with those of the copy held.
-func (s *Service) isRival(sh *shelf, row Row) bool {
+func (s *Service) isRival(sh *shard, row Row) bool {
 	if !row.hasMembers() {
 		return false
 	}
@@ -67,14 +67,14 @@ func (v *rivals) has(row Row) bool {
 	return v.contained[version{row.Key, row.Weight}] != 0 || slices.ContainsFunc(v.list, func(r *rival) bool { return r.Weight == row.Weight && r.Key == row.Key })
 }
 
-// hasAny reports whether a shelf has rivals. They are in memory alone, so peers must keep their copies meanwhile.
-func (v *rivals) hasAny(name Shelf) bool {
-	return slices.ContainsFunc(v.list, func(r *rival) bool { return r.Shelf() == name })
+// hasAny reports whether a shard has rivals. They are in memory alone, so peers must keep their copies meanwhile.
+func (v *rivals) hasAny(name Shard) bool {
+	return slices.ContainsFunc(v.list, func(r *rival) bool { return r.Shard() == name })
 }
 
 // admit stores a row now if it replaces the copy held, or later if it is a rival that proves to. It then calls stored.
-func (s *Service) admit(row Row, stored func(*shelf, *entry)) {
-	sh, v := s.shelf(row.Shelf()), &s.rivals
+func (s *Service) admit(row Row, stored func(*shard, *entry)) {
+	sh, v := s.shard(row.Shard()), &s.rivals
 	if !s.isRival(sh, row) {
 		if e := s.keep(sh, row); e != nil {
 			stored(sh, e)
@@ -107,7 +107,7 @@ func (s *Service) compareRivals() {
 	}
 	var job []comparison
 	for _, r := range v.list {
-		if held := s.held(r.Shelf()).weight(r.Key); len(job) < maxRows && (held == 0 || held != r.against) && !s.unreadable.has(r.Key) {
+		if held := s.held(r.Shard()).weight(r.Key); len(job) < maxRows && (held == 0 || held != r.against) && !s.unreadable.has(r.Key) {
 			job = append(job, comparison{rival: r})
 		}
 	}
@@ -137,7 +137,7 @@ func (s *Service) compareRivals() {
 }
 
 func (s *Service) judge(c comparison) {
-	v, held := &s.rivals, s.held(c.Shelf()).weight(c.Key)
+	v, held := &s.rivals, s.held(c.Shard()).weight(c.Key)
 	switch {
 	case held != c.held: // It has changed meanwhile.
 	case c.gains != nil && c.losses != nil:
@@ -148,7 +148,7 @@ func (s *Service) judge(c comparison) {
 	default:
 		v.remove(c.rival)
 		if s.hasRoomFor(c.Key) {
-			sh, weight := s.shelf(c.Shelf()), max(c.Weight, held+1) // It is no heavier if the copy held has a later version of some member's row.
+			sh, weight := s.shard(c.Shard()), max(c.Weight, held+1) // It is no heavier if the copy held has a later version of some member's row.
 			c.stored(sh, s.keep(sh, Row{Key: c.Key, Weight: weight, Body: c.Body}))
 		}
 	}
@@ -191,12 +191,12 @@ func (s *Service) mergeRivals() {
 	})
 }
 
-// fetchMembers reads some of a sum's members from their keepers. It draws the shelves, since some have lost their rows.
+// fetchMembers reads some of a sum's members from their replicas. It draws the shards, since some have lost their rows.
 func (s *Service) fetchMembers(sum Key, members ident.Ranges, done func([]Row)) {
 	var queries []Query
 	for bounds := range slices.Chunk(members, 2) {
-		if name := shelfOfMember(bounds[0]); queries == nil || queries[len(queries)-1].Shelf != name {
-			queries = append(queries, Query{Shelf: name, From: sum.Start, To: sum.End()})
+		if name := shardOfMember(bounds[0]); queries == nil || queries[len(queries)-1].Shard != name {
+			queries = append(queries, Query{Shard: name, From: sum.Start, To: sum.End()})
 		}
 		if q := &queries[len(queries)-1]; len(q.Members) < 2*maxMemberRanges {
 			q.Members = append(q.Members, bounds...)
@@ -238,7 +238,7 @@ func (s *Service) merge(r *rival, members []Row, done func(hasGrown bool)) {
 		}
 		for _, row := range grown {
 			if row.Weight != 0 {
-				s.admit(row, func(sh *shelf, _ *entry) { s.offer(sh) })
+				s.admit(row, func(sh *shard, _ *entry) { s.offer(sh) })
 			}
 		}
 		done(grown[0].Weight+grown[1].Weight != 0)

@@ -57,11 +57,11 @@ func TestEveryDatedWriteOfWhichACopySurvivesCountsOnce(t *testing.T) {
 				f.skip(time.Hour)
 				f.run(2 * time.Minute)
 			}
-			lost := []Shelf{Source{ID: f.nodes[f.rand.IntN(12)].ID}.Shelf(), Source{ID: f.nodes[f.rand.IntN(15)].ID}.Shelf()}
+			lost := []Shard{Source{ID: f.nodes[f.rand.IntN(12)].ID}.Shard(), Source{ID: f.nodes[f.rand.IntN(15)].ID}.Shard()}
 			if f.rand.IntN(3) == 0 {
-				lost = append(lost, GroupShelf(f.nodes[0].ID.Region, 0))
+				lost = append(lost, GroupShard(f.nodes[0].ID.Region, 0))
 			}
-			loseDisks(slices.DeleteFunc(f.holdersOf(func(name Shelf) bool { return slices.Contains(lost, name) }), func(n *testNode) bool { return n.side == 1 }))
+			loseDisks(slices.DeleteFunc(f.holdersOf(func(name Shard) bool { return slices.Contains(lost, name) }), func(n *testNode) bool { return n.side == 1 }))
 			surviving := f.surviving()
 			f.run(time.Duration(f.rand.IntN(90)) * time.Second)
 			for _, n := range away {
@@ -88,7 +88,7 @@ func TestAWritersRowsAreListedAsOneRange(t *testing.T) {
 		t.Errorf("%v take %d bytes, and come back as %v", members, len(encoded), got)
 	}
 	for _, row := range rows {
-		if !members.Has(row.member()) || shelfOfMember(row.member()) != row.Shelf() {
+		if !members.Has(row.member()) || shardOfMember(row.member()) != row.Shard() {
 			t.Fatalf("%+v cannot be found", row.Key)
 		}
 	}

@@ -12,8 +12,8 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// Slices is how many parts the metrics are cut into, by name, from the region up.
-const Slices = 16
+// MetricShards is how many parts the metrics are cut into, by name, from the region up. Each has a tree of history shards of its own.
+const MetricShards = 16
 
 // MaxBody is the longest body of a row, which must fit one message.
 const MaxBody = link.MaxMessage - 64<<10
@@ -33,7 +33,7 @@ const (
 	History
 	// Live rows are final answers of one epoch. They overlap Fleet rows, and are never added to them.
 	Live
-	// Answer rows are final answers as nodes show them. They have a shelf to themselves, and are never added up (answers.go).
+	// Answer rows are final answers as nodes show them. They have a shard to themselves, and are never added up (answers.go).
 	Answer
 )
 
@@ -46,19 +46,19 @@ type Source struct {
 	// Boot is zero but in a Process row, and in a Live row, where it is the lane.
 	Boot  uint32
 	Level Level
-	// Slice is zero in Process and Cluster rows, which have all the metrics.
-	Slice uint8
+	// MetricShard is zero in Process and Cluster rows, which have all the metrics.
+	MetricShard uint8
 }
 
-// Shelf holds the rows that add up to one source. It has that source's name.
-type Shelf Source
+// Shard is a history shard: it holds the rows that add up to one source. It has that source's name.
+type Shard Source
 
-// Shelf returns the one place in the tree where the source's rows are kept.
-func (s Source) Shelf() Shelf {
+// Shard returns the one place in the tree where the source's rows are kept.
+func (s Source) Shard() Shard {
 	if s.Level == Answer {
-		return AnswersShelf
+		return AnswersShard
 	}
-	above := Shelf{Level: min(s.Level+1, History), Slice: s.Slice}
+	above := Shard{Level: min(s.Level+1, History), MetricShard: s.MetricShard}
 	switch above.Level {
 	case Cluster:
 		above.ID = s.ID.Prefix(clusterBits).First()
@@ -72,12 +72,12 @@ func (s Source) Shelf() Shelf {
 	return above
 }
 
-// HistoryShelf returns the shelf that has the whole fleet's figures for a slice.
-func HistoryShelf(slice int) Shelf { return Shelf{Level: History, Slice: uint8(slice)} }
+// TopShard returns the shard at the History level, which has the whole fleet's figures for a metric shard.
+func TopShard(metricShard int) Shard { return Shard{Level: History, MetricShard: uint8(metricShard)} }
 
-// GroupShelf returns the shelf that has a region's figures for a slice, with those of the other regions of its group.
-func GroupShelf(region uint32, slice int) Shelf {
-	return Source{Level: Region, ID: ident.ID{Region: region}, Slice: uint8(slice)}.Shelf()
+// GroupShard returns the shard that has a region's figures for a metric shard, with those of the other regions of its group.
+func GroupShard(region uint32, metricShard int) Shard {
+	return Source{Level: Region, ID: ident.ID{Region: region}, MetricShard: uint8(metricShard)}.Shard()
 }
 
 // Span is the length of time that a row covers. The numbers are stored and sent.
@@ -127,7 +127,7 @@ func OwnKey(id ident.ID, boot uint32, epochs clock.Epochs, epoch int64) Key {
 	return Key{Source: Source{ID: id, Boot: boot}, Period: MinuteOf(epochs, epoch)}
 }
 
-// LiveKey returns the key of slice 0 of the total that a lane has made of an epoch.
+// LiveKey returns the key of metric shard 0 of the total that a lane has made of an epoch.
 func LiveKey(epochs clock.Epochs, epoch int64, lane uint8, fingerprint uint64) Key {
 	return Key{Source: Source{Level: Live, ID: ident.ID{Node: fingerprint}, Boot: uint32(lane)}, Period: EpochOf(epochs, epoch)}
 }
@@ -137,12 +137,12 @@ func (k Key) Compare(o Key) int {
 	if k.Period != o.Period {
 		return cmp.Or(cmp.Compare(k.Span, o.Span), cmp.Compare(k.Start, o.Start))
 	}
-	return cmp.Or(cmp.Compare(k.Level, o.Level), cmp.Compare(k.Slice, o.Slice), k.ID.Compare(o.ID), cmp.Compare(k.Boot, o.Boot), cmp.Compare(k.Booked, o.Booked))
+	return cmp.Or(cmp.Compare(k.Level, o.Level), cmp.Compare(k.MetricShard, o.MetricShard), k.ID.Compare(o.ID), cmp.Compare(k.Boot, o.Boot), cmp.Compare(k.Booked, o.Booked))
 }
 
-// Append appends the level and the slice, as much of the id as the level has, and the boot if it has one.
+// Append appends the level and the metric shard, as much of the id as the level has, and the boot if it has one.
 func (s Source) Append(b []byte) []byte {
-	b = append(b, byte(s.Level)<<4|s.Slice)
+	b = append(b, byte(s.Level)<<4|s.MetricShard)
 	b = s.ID.Append(b)[:len(b)+idBytes[s.Level]]
 	if s.Level == Process || s.Level == Live {
 		b = binary.BigEndian.AppendUint32(b, s.Boot)
@@ -154,8 +154,8 @@ var idBytes = [...]int{Process: 12, Cluster: 6, Block: 5, Region: 4, Group: 1, F
 
 func readSource(r *wire.Reader) (s Source) {
 	first := r.Byte()
-	s.Level, s.Slice = Level(first>>4), first%Slices
-	if s.Level > Answer || (s.Level < Block || s.Level == Answer) && s.Slice != 0 {
+	s.Level, s.MetricShard = Level(first>>4), first%MetricShards
+	if s.Level > Answer || (s.Level < Block || s.Level == Answer) && s.MetricShard != 0 {
 		r.Fail("unknown source")
 		return Source{}
 	}
@@ -224,7 +224,7 @@ type Figures interface {
 	// Over adds up rows of the same nodes, oldest first. Those of one period have different bookings. Given one row of a process,
 	// and no metric or label, it does as Join does. Labels are as in a Query.
 	Over(rows []Row, metrics []string, labels ...string) ([]byte, error)
-	// BestOver is Over for a history shelf, whose rows of one period overlap, so that only their best counts. They are the Fleet rows of all
+	// BestOver is Over for a top shard, whose rows of one period overlap, so that only their best counts. They are the Fleet rows of all
 	// bookings, and either the History row or, for a minute, the Live rows of its epochs. Any may be absent, and an epoch may have several answers.
 	// A subtotal is alone in its period.
 	BestOver(periods [][]Row, metrics []string, labels ...string) ([]byte, error)
@@ -234,8 +234,8 @@ type Figures interface {
 	Brief(body []byte) []byte
 	// Lacking is given the rows of one period, with only the briefs of those that have one. It returns the places of those that Over or BestOver must have whole.
 	Lacking(rows []Row, metrics, labels []string) []int
-	// Split cuts a body by metric. A slice with no metric is nil, but slice 0 never is.
-	Split(body []byte) ([Slices][]byte, error)
+	// Split cuts a body by metric. A metric shard with no metric is nil, but metric shard 0 never is.
+	Split(body []byte) ([MetricShards][]byte, error)
 	// Reopen returns a body that no longer says of any node that it has delivered the epochs after one, or nil if it does not say so.
 	Reopen(body []byte, after int64) []byte
 }

@@ -16,9 +16,9 @@ func TestEveryKeyOnTheWayUpSurvivesEncoding(t *testing.T) {
 				t.Errorf("%+v came back as %+v, %v", k, got, r.Err())
 			}
 		}
-		key.Source = Source(key.Shelf())
+		key.Source = Source(key.Shard())
 	}
-	if key.Source != Source(HistoryShelf(0)) {
+	if key.Source != Source(TopShard(0)) {
 		t.Errorf("the tree ends at %+v", key.Source)
 	}
 }

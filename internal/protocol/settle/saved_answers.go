@@ -3,11 +3,11 @@ package settle
 import "time"
 
 // After an outage of the whole fleet, one disk may have the only copy of the answers, and its node may be no volunteer.
-// So a node with saved answers compares their weights with the keepers', unless a peer shows that there was no such outage.
-// That is a read, which the nodes on its way share. While the keepers lack some and gain none, ever more nodes volunteer.
+// So a node with saved answers compares their weights with the replicas', unless a peer shows that there was no such outage.
+// That is a read, which the nodes on its way share. While the replicas lack some and gain none, ever more nodes volunteer.
 
 const (
-	// compareGap is long enough for a peer to have replied, and for a volunteer's first rows to have reached the keepers.
+	// compareGap is long enough for a peer to have replied, and for a volunteer's first rows to have reached the replicas.
 	compareGap = 3 * beat
 	// Each comparison that shows no gain makes moreVolunteers times as many.
 	moreVolunteers = 4
@@ -15,16 +15,16 @@ const (
 	weightsOnly = -2
 )
 
-// saved is the state of the check that the keepers have the answers which the process found on its disk.
+// saved is the state of the check that the replicas have the answers which the process found on its disk.
 type saved struct {
 	// Those answers end at the time to, and have no gap before unbrokenTo.
 	unbrokenTo, to int64
-	// kept is what the keepers' copies weighed at the last comparison.
+	// kept is what the replicas' copies weighed at the last comparison.
 	kept       uint64
 	volunteers int
 }
 
-// watchSaved sees to it that the keepers get the rows which the node holds now. There must be some.
+// watchSaved sees to it that the replicas get the rows which the node holds now. There must be some.
 func (s *Service) watchSaved(rows []entry) {
 	v := &saved{unbrokenTo: rows[0].Start, to: rows[len(rows)-1].End(), volunteers: volunteers}
 	for _, e := range rows[1:] {
@@ -40,9 +40,9 @@ func (s *Service) compareSaved(v *saved) {
 	if s.answers.sharing || s.stopping || s.aPeerHasRunFor(s.Now.Wall-time.Duration(v.unbrokenTo)*time.Second) {
 		return
 	}
-	s.Read(Query{Shelf: AnswersShelf, To: never, Step: weightsOnly}, func(theirs []Row, err error) {
+	s.Read(Query{Shard: AnswersShard, To: never, Step: weightsOnly}, func(theirs []Row, err error) {
 		if err == nil && len(theirs) > 0 {
-			kept, lacks := s.held(AnswersShelf).compareWeights(theirs[1:], theirs[0].Start, v.to)
+			kept, lacks := s.held(AnswersShard).compareWeights(theirs[1:], theirs[0].Start, v.to)
 			if !lacks {
 				return
 			}
@@ -56,8 +56,8 @@ func (s *Service) compareSaved(v *saved) {
 	})
 }
 
-// compareWeights returns what a peer's copies of the shelf's rows between two times weigh, and whether any is lighter or absent.
-func (sh *shelf) compareWeights(theirs []Row, from, to int64) (kept uint64, lacks bool) {
+// compareWeights returns what a peer's copies of the shard's rows between two times weigh, and whether any is lighter or absent.
+func (sh *shard) compareWeights(theirs []Row, from, to int64) (kept uint64, lacks bool) {
 	weights := make(map[Key]uint64, len(theirs))
 	for _, row := range theirs {
 		weights[row.Key] = row.Weight
@@ -72,8 +72,8 @@ func (sh *shelf) compareWeights(theirs []Row, from, to int64) (kept uint64, lack
 
 // answerWeights is the result of a Query for weightsOnly.
 func (s *Service) answerWeights() []Row {
-	rows := []Row{{Key: Key{Source: Source(AnswersShelf), Period: Period{Start: s.answers.from, Span: Epoch}}, Weight: 1}}
-	for _, e := range s.held(AnswersShelf).rows {
+	rows := []Row{{Key: Key{Source: Source(AnswersShard), Period: Period{Start: s.answers.from, Span: Epoch}}, Weight: 1}}
+	for _, e := range s.held(AnswersShard).rows {
 		rows = append(rows, Row{Key: e.Key, Weight: e.weight})
 	}
 	return rows

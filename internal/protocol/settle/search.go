@@ -12,9 +12,9 @@ const (
 	// A peer is slow if it has not taken a request within slowAfter and two round trips. To replace one that is
 	// fetched from has the rows sent twice, so it must also have missed so many tries that loss does not explain it.
 	slowAfter, fetchTries = 300 * time.Millisecond, 4
-	// A first keeper that has been found is asked without a search for hintLasts. At most maxHints are remembered.
+	// A primary that has been found is asked without a search for hintLasts. At most maxHints are remembered.
 	hintLasts, maxHints = time.Minute, 2048
-	// If the heaviest rows cannot be had, the keepers are asked again after askAgainAfter.
+	// If the heaviest rows cannot be had, the replicas are asked again after askAgainAfter.
 	askAgainAfter = 2 * time.Second
 )
 
@@ -23,11 +23,11 @@ type hint struct {
 	foundAt time.Duration
 }
 
-// search finds the node that takes a read to its next stage: a shelf's first keeper, or at History the heaviest of all its keepers.
+// search finds the node that takes a read to its next stage: a shard's primary, or at History the heaviest of all its replicas.
 type search struct {
 	*read
 	query    Query
-	shelf    Shelf
+	shard    Shard
 	stage    Level
 	known    []link.Peer
 	asked    []*candidate
@@ -52,15 +52,15 @@ func (c *candidate) beats(other *candidate) bool {
 }
 
 func (s *Service) search(r *read, q Query, stage Level) {
-	w := &search{read: r, query: q, shelf: q.Shelf, stage: stage}
+	w := &search{read: r, query: q, shard: q.Shard, stage: stage}
 	r.isTaken = func() bool { return w.fetching != nil && !w.fetching.slow }
 	if stage < Fleet {
-		w.shelf = Source{ID: s.Link.Self().ID}.Shelf()
-		for w.shelf.Level < stage {
-			if w.shelf.Level == Block {
-				w.shelf.Slice = q.Shelf.Slice
+		w.shard = Source{ID: s.Link.Self().ID}.Shard()
+		for w.shard.Level < stage {
+			if w.shard.Level == Block {
+				w.shard.MetricShard = q.Shard.MetricShard
 			}
-			w.shelf = Source(w.shelf).Shelf()
+			w.shard = Source(w.shard).Shard()
 		}
 	}
 	s.after(searchFor, func() {
@@ -68,8 +68,8 @@ func (s *Service) search(r *read, q Query, stage Level) {
 			s.finish(r, nil, ErrUnreached)
 		}
 	})
-	w.known = s.held(w.shelf).known()
-	if h, ok := s.reads.hints[w.shelf]; ok && stage < History {
+	w.known = s.held(w.shard).known()
+	if h, ok := s.reads.hints[w.shard]; ok && stage < History {
 		if w.known = append(w.known, h.Peer); s.Now.Mono < h.foundAt+hintLasts && s.passed[h.Peer] == nil {
 			w.asked = []*candidate{{Peer: h.Peer, replied: true}}
 			s.fetch(w, w.asked[0])
@@ -84,7 +84,7 @@ func (s *Service) search(r *read, q Query, stage Level) {
 }
 
 func (w *search) asksWidely() bool {
-	return w.stage == History && (w.shelf == AnswersShelf || w.shelf.Level == Cluster)
+	return w.stage == History && (w.shard == AnswersShard || w.shard.Level == Cluster)
 }
 
 func (w *search) candidate(p link.Peer) *candidate {
@@ -100,12 +100,12 @@ func (w *search) hasFailed(p link.Peer) bool {
 }
 
 // stepSearch asks the nearest nodes known, and fetches once they have replied. Any node can pass a read on, so a slow
-// first keeper is replaced. But only keepers have the rows, so at History one of them must reply.
+// primary is replaced. But only replicas have the rows, so at History one of them must reply.
 func (s *Service) stepSearch(w *search) {
 	if w.waiters == nil || w.fetching != nil && !w.fetching.slow {
 		return
 	}
-	best, waiting, late := s.bestReply(w, s.keepersToAsk(w))
+	best, waiting, late := s.bestReply(w, s.replicasToAsk(w))
 	if waiting || best == nil || best == w.fetching {
 		return
 	}
@@ -122,26 +122,26 @@ func (s *Service) stepSearch(w *search) {
 		}
 		return
 	}
-	if w.stage == History && w.shelf.Level == Cluster {
+	if w.stage == History && w.shard.Level == Cluster {
 		s.fetchAll(w, best)
 		return
 	}
 	if len(s.reads.hints) == 0 || len(s.reads.hints) >= maxHints {
-		s.reads.hints = map[Shelf]hint{}
+		s.reads.hints = map[Shard]hint{}
 	}
 	if w.stage < History && best.Peer != s.Link.Self() {
-		s.reads.hints[w.shelf] = hint{best.Peer, s.Now.Mono}
+		s.reads.hints[w.shard] = hint{best.Peer, s.Now.Mono}
 	}
 	s.fetch(w, best)
 }
 
-// nearestKnown returns the nearest nodes that a search knows of and that have not failed, and those passed over because they declined to keep the shelf.
+// nearestKnown returns the nearest nodes that a search knows of and that have not failed, and those passed over because they declined to keep the shard.
 func (s *Service) nearestKnown(w *search, skipSlow bool) (nearest, declined []link.Peer) {
 	n := 1
 	if w.stage == History {
-		n = w.shelf.copies()
+		n = w.shard.copies()
 	}
-	nearest, _ = s.choose(w.shelf, n, w.known, func(p link.Peer) bool {
+	nearest, _ = s.choose(w.shard, n, w.known, func(p link.Peer) bool {
 		if a := s.passed[p]; a != nil && a.declined {
 			declined = append(declined, p)
 		}
@@ -151,26 +151,26 @@ func (s *Service) nearestKnown(w *search, skipSlow bool) (nearest, declined []li
 	return nearest, declined
 }
 
-// keepersToAsk returns the nodes whose replies a search needs. At History that includes keepers that have declined,
+// replicasToAsk returns the nodes whose replies a search needs. At History that includes replicas that have declined,
 // because they may have been unable to give their stand-ins the rows.
-func (s *Service) keepersToAsk(w *search) []link.Peer {
-	keepers, former := s.nearestKnown(w, w.stage < History)
-	if len(keepers) == 0 && (w.stage < History || s.Fleet() <= 1) {
-		keepers = []link.Peer{s.Link.Self()}
+func (s *Service) replicasToAsk(w *search) []link.Peer {
+	replicas, former := s.nearestKnown(w, w.stage < History)
+	if len(replicas) == 0 && (w.stage < History || s.Fleet() <= 1) {
+		replicas = []link.Peer{s.Link.Self()}
 	}
 	if w.stage == History {
 		if s.isAiling() {
 			former = append(former, s.Link.Self())
 		}
-		keepers = append(keepers, slices.DeleteFunc(former, w.hasFailed)...)
+		replicas = append(replicas, slices.DeleteFunc(former, w.hasFailed)...)
 	}
-	return keepers
+	return replicas
 }
 
-// bestReply asks the keepers that have not been asked, and returns the node to fetch from, or nil.
-// It also reports whether a reply is still worth waiting for, and whether any keeper has yet to reply.
-func (s *Service) bestReply(w *search, keepers []link.Peer) (best *candidate, waiting, late bool) {
-	for _, p := range keepers {
+// bestReply asks the replicas that have not been asked, and returns the node to fetch from, or nil.
+// It also reports whether a reply is still worth waiting for, and whether any replica has yet to reply.
+func (s *Service) bestReply(w *search, replicas []link.Peer) (best *candidate, waiting, late bool) {
+	for _, p := range replicas {
 		if w.candidate(p) == nil {
 			s.weigh(w, p)
 		}
@@ -180,7 +180,7 @@ func (s *Service) bestReply(w *search, keepers []link.Peer) (best *candidate, wa
 			best = c
 		}
 	}
-	for _, c := range w.asked { // One that is no longer a keeper may have rows that the new ones have yet to get.
+	for _, c := range w.asked { // One that is no longer a replica may have rows that the new ones have yet to get.
 		waiting = waiting || w.asksWidely() && !c.replied && !c.slow && !c.failed
 		if best != nil && !c.failed && c.beats(best) {
 			best = c
@@ -189,7 +189,7 @@ func (s *Service) bestReply(w *search, keepers []link.Peer) (best *candidate, wa
 	return best, waiting, late
 }
 
-// askAgain begins a search anew after a pause, in which the heaviest keeper may recover or the others catch up.
+// askAgain begins a search anew after a pause, in which the heaviest replica may recover or the others catch up.
 func (s *Service) askAgain(w *search) {
 	if w.pausing {
 		return
@@ -203,7 +203,7 @@ func (s *Service) askAgain(w *search) {
 
 // The forms of a KindRead.
 const (
-	weighs  = iota // which keepers does the receiver know, and what do its rows weigh?
+	weighs  = iota // which replicas does the receiver know, and what do its rows weigh?
 	fetches        // what does it read at this stage?
 )
 
@@ -219,7 +219,7 @@ func (s *Service) ask(w *search, c *candidate, body []byte, patience time.Durati
 			wait()
 		default:
 			c.slow = true
-			delete(s.reads.hints, w.shelf)
+			delete(s.reads.hints, w.shard)
 			s.stepSearch(w)
 		}
 	}
@@ -227,13 +227,13 @@ func (s *Service) ask(w *search, c *candidate, body []byte, patience time.Durati
 }
 
 func (s *Service) weigh(w *search, p link.Peer) {
-	c, q := &candidate{Peer: p}, Query{Shelf: w.shelf}
+	c, q := &candidate{Peer: p}, Query{Shard: w.shard}
 	w.asked, w.known = append(w.asked, c), append(w.known, p)
 	if w.stage == History {
 		q.From, q.To = w.query.From, w.query.To
 	}
 	if p == s.Link.Self() {
-		c.replied, c.weight, c.oneSided = true, s.held(q.Shelf).weigh(q), q.To > 0 && s.readsOneSided(q)
+		c.replied, c.weight, c.oneSided = true, s.held(q.Shard).weigh(q), q.To > 0 && s.readsOneSided(q)
 		w.noteWeight(c)
 		return
 	}

@@ -19,7 +19,7 @@ const (
 	// leastCost is what a request is charged at least.
 	leastCost = 1 << 10
 	// The open requests to one peer have at most window rows and offers, with each request counted as requestWeight more.
-	// Without that, the retries to a keeper that has died take all the allowance. See journal/bugs/requests-to-a-dead-keeper.md.
+	// Without that, the retries to a replica that has died exhaust the datagram rate limit. See journal/bugs/requests-to-a-dead-keeper.md.
 	window, requestWeight = 640, 32
 )
 
@@ -33,7 +33,7 @@ type sender struct {
 }
 
 type outgoing struct {
-	shelf *shelf
+	shard *shard
 	tie   *tie
 	*request
 	// first is set if the tie has had no check yet.
@@ -82,16 +82,16 @@ func (s *Service) send() time.Duration {
 func (s *Service) planRound() (round []outgoing, rows int) {
 	var due []outgoing
 	open := map[link.Peer]int{}
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		for _, t := range sh.ties {
 			if t.busy {
 				open[t.Peer] += int(t.weight)
-			} else if t.due && (sh.name != AnswersShelf || !s.AnswersWait()) {
-				due = append(due, outgoing{shelf: sh, tie: t, first: !t.checked})
+			} else if t.due && (sh.name != AnswersShard || !s.AnswersWait()) {
+				due = append(due, outgoing{shard: sh, tie: t, first: !t.checked})
 			}
 		}
 	}
-	if !s.stopping { // Otherwise a backlog on a low shelf would shut out those above it.
+	if !s.stopping { // Otherwise a backlog on a low shard would shut out those above it.
 		slices.SortStableFunc(due, func(a, b outgoing) int { return cmp.Compare(b.tie.leftOut, a.tie.leftOut) })
 	}
 	for _, o := range due {
@@ -103,7 +103,7 @@ func (s *Service) planRound() (round []outgoing, rows int) {
 			t.leftOut++
 			continue
 		}
-		if t.due, o.request = false, s.plan(o.shelf, t, room); o.request == nil {
+		if t.due, o.request = false, s.plan(o.shard, t, room); o.request == nil {
 			t.leftOut = 0
 			continue
 		}
@@ -159,7 +159,7 @@ func (s *Service) dispatch(round []outgoing, n int) {
 		for j := range o.rows {
 			o.rows[j].Body = nil
 		}
-		o.tie.sending = s.call(o.tie.Peer, link.KindRows, body, o.patience(), func(r *reply) { s.answered(o.shelf, o.tie, o.request, r) })
+		o.tie.sending = s.call(o.tie.Peer, link.KindRows, body, o.patience(), func(r *reply) { s.answered(o.shard, o.tie, o.request, r) })
 	}
 	if s.stopping {
 		return

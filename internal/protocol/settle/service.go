@@ -1,14 +1,14 @@
 // Package settle brings every logged write into the fleet's history, once, however late.
 //
-// A row is the figures of some nodes in one period (row.go). Each key has one place in a tree of shelves, whose shape
-// is the same for every fleet. A shelf's keepers are the running nodes nearest to a point (keepers.go).
-// One rule runs it all: of two copies of a row, keep the heavier (shelf.go).
+// A row is the figures of some nodes in one period (row.go). Each key has one place in a tree of shards, whose shape
+// is the same for every fleet. A shard's replicas are the running nodes nearest to a point (replicas.go).
+// One rule runs it all: of two copies of a row, keep the heavier (shard.go).
 //
-// Every few seconds a node does the same for each shelf of which it holds any row:
+// Every few seconds a node does the same for each shard of which it holds any row:
 //
-//  1. It gives the first keeper the rows that that lacks. If it is the first keeper, it gives them to the others (sync.go, receive.go).
-//  2. If it is the first keeper, it adds up each period that has grown, and puts the sum on the shelf above (sum.go).
-//  3. It drops the rows that are too old (expire.go) or that it has no room for (evict.go), and other nodes' rows if it is no keeper and all keepers have them.
+//  1. It gives the primary the rows that that lacks. If it is the primary, it gives them to the others (sync.go, receive.go).
+//  2. If it is the primary, it adds up each period that has grown, and puts the sum on the shard above (sum.go).
+//  3. It drops the rows that are too old (expire.go) or that it has no room for (evict.go), and other nodes' rows if it is no replica and all replicas have them.
 //
 // That is delivery, repair and healing. Nothing counts twice, because a sum has one row of each source. Nodes need not
 // agree on who keeps what: a sum made from too few rows is lighter than the one made from all, and gives way to it.
@@ -54,11 +54,11 @@ type Host struct {
 	Figures Figures
 	// Offload runs a long job beside the node, and then done as a call on the node.
 	Offload func(job, done func())
-	// Contacts yields the peers that may be keepers, in the node's own region or in the others.
+	// Contacts yields the peers that may be replicas, in the node's own region or in the others.
 	Contacts func(abroad bool) iter.Seq[link.Peer]
 	// Joined reports whether the node knows its peers and can trust its clock. Until then it only takes rows.
 	Joined func() bool
-	// Outranked, if not nil, reports whether an older process of the node's name runs. Two keepers of one id would never compare their rows.
+	// Outranked, if not nil, reports whether an older process of the node's name runs. Two replicas of one id would never compare their rows.
 	Outranked func() bool
 	// IsApart, if not nil, reports whether the node is not known to be with most of the fleet.
 	IsApart func() bool
@@ -78,13 +78,13 @@ type Host struct {
 // Service is one node's part in settlement.
 type Service struct {
 	Host
-	// shelves are those of which the node holds any row, lowest first.
-	shelves []*shelf
-	// passed are the peers that are no keepers for now.
+	// shards are those of which the node holds any row, lowest first.
+	shards []*shard
+	// passed are the peers that are no replicas for now.
 	passed map[link.Peer]*absence
 	// doubted are those that are being probed for that.
 	doubted map[link.Peer]bool
-	// boots are the processes of the keepers that have been checked.
+	// boots are the processes of the replicas that have been checked.
 	boots      map[ident.ID]uint32
 	calls      calls
 	sender     sender
@@ -137,18 +137,18 @@ func New(h Host) *Service {
 		if s.subtotals.note(key, weight) {
 			continue
 		}
-		sh := s.shelf(key.Shelf())
+		sh := s.shard(key.Shard())
 		sh.rows = append(sh.rows, entry{Key: key, weight: weight})
 		heaviest[key.Period] = max(heaviest[key.Period], key.plainWeight(weight))
 	}
 	s.expiry.newest = agedTo(heaviest, h.Now.Wall)
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		slices.SortFunc(sh.rows, func(a, b entry) int { return a.Compare(b.Key) })
 	}
 	return s
 }
 
-// Put takes a row that was made on this node: a process's minute, an hour of a backfill, or a slice of a final answer.
+// Put takes a row that was made on this node: a process's minute, an hour of a backfill, or a metric shard of a final answer.
 // A process's minutes are added up into hours, so those of one boot and hour must come within minutes of each other
 // once they are six hours old. A process's row should wait until the node HasRoom, and any other is left out meanwhile.
 func (s *Service) Put(row Row) {
@@ -162,7 +162,7 @@ func (s *Service) Put(row Row) {
 	if s.expired(row.Key) {
 		s.expiry.lateUntil = max(s.expiry.lateUntil, s.Now.Mono+keepLateFor)
 	}
-	sh := s.shelf(row.Shelf())
+	sh := s.shard(row.Shard())
 	s.keep(sh, row)
 	if e := sh.find(row.Key); e != nil && row.Level == Process {
 		e.given, e.taken = true, false
@@ -216,7 +216,7 @@ func (s *Service) run() {
 	s.expireReads()
 	s.expire()
 	s.reopenEarlyRows()
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		s.countBeat(sh)
 		s.elect(sh)
 	}
@@ -225,7 +225,7 @@ func (s *Service) run() {
 	s.sum(s.sumsToMake)
 }
 
-// canKeep reports whether the node offers itself as a keeper.
+// canKeep reports whether the node offers itself as a replica.
 func (s *Service) canKeep() bool {
 	return !s.stopping && !s.isAiling() && !s.cramped() && s.Link.Self().Reachable() && s.Joined() && (s.Outranked == nil || !s.Outranked())
 }
@@ -264,7 +264,7 @@ type Status struct {
 // Status counts the node's rows.
 func (s *Service) Status() Status {
 	status := Status{Failed: s.expiry.failed, Evicted: s.room.evicted, Reach: s.Reach(), Memory: s.sides.memory()}
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		status.Rows, status.Memory = status.Rows+len(sh.rows), status.Memory+sh.memory()
 		for i := range sh.rows {
 			if e := &sh.rows[i]; s.isOwn(e) && !e.taken && !s.IsTooOld(e.Key) {

@@ -171,7 +171,7 @@ func TestHistoryOutlastsEveryNodeAndThenExpires(t *testing.T) {
 	reader := f.up()[0]
 	reader.expect(nil)
 	for _, n := range f.up() {
-		keys := Query{Shelf: HistoryShelf(0), To: never}.cover(n.service.held(HistoryShelf(0)).rows)
+		keys := Query{Shard: TopShard(0), To: never}.cover(n.service.held(TopShard(0)).rows)
 		if slices.ContainsFunc(keys, func(k Row) bool { return k.Span != Day }) {
 			t.Errorf("a month is not read from days alone: %v", keys)
 		}
@@ -179,8 +179,8 @@ func TestHistoryOutlastsEveryNodeAndThenExpires(t *testing.T) {
 	f.skip(HistoryFor + day)
 	f.run(time.Minute)
 	for _, n := range f.up() {
-		if len(n.store.rows) > 0 || len(n.service.shelves) > 0 {
-			t.Errorf("a node still has %d rows on %d shelves", len(n.store.rows), len(n.service.shelves))
+		if len(n.store.rows) > 0 || len(n.service.shards) > 0 {
+			t.Errorf("a node still has %d rows on %d shards", len(n.store.rows), len(n.service.shards))
 		}
 	}
 }
@@ -274,7 +274,7 @@ func TestAnOpenMinuteIsSoonOnTwoOtherNodes(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatLosesItsDiskIsSoonRefilled(t *testing.T) {
+func TestAReplicaThatLosesItsDiskIsSoonRefilled(t *testing.T) {
 	for victim := range 3 {
 		f := newFleet(t, 13, 3)
 		f.epochs(6)
@@ -295,7 +295,7 @@ func TestAKeeperThatLosesItsDiskIsSoonRefilled(t *testing.T) {
 	}
 }
 
-func TestAKeeperThatDeclinesFromANewAddressIsPassedOver(t *testing.T) {
+func TestAReplicaThatDeclinesFromANewAddressIsPassedOver(t *testing.T) {
 	f := newFleet(t, 16, 5, 2)
 	f.epochs(12)
 	for _, n := range f.nodes[:4] {
@@ -308,7 +308,7 @@ func TestAKeeperThatDeclinesFromANewAddressIsPassedOver(t *testing.T) {
 		if len(n.log) > 0 {
 			t.Errorf("%v has %d untaken rows", n.Addr, len(n.log))
 		}
-		for _, sh := range n.service.shelves {
+		for _, sh := range n.service.shards {
 			for _, tie := range sh.ties {
 				if slices.ContainsFunc(f.nodes[:4], func(o *testNode) bool { return o.ID == tie.ID }) {
 					t.Errorf("%v is still tied to %v for %+v", n.Addr, tie.Addr, sh.name)
@@ -319,7 +319,7 @@ func TestAKeeperThatDeclinesFromANewAddressIsPassedOver(t *testing.T) {
 	f.nodes[6].expect(nil)
 }
 
-func TestNodesThatAreNoKeepersDropOthersRows(t *testing.T) {
+func TestNodesThatAreNoReplicasDropOthersRows(t *testing.T) {
 	f := newFleet(t, 5, 3)
 	f.epochs(12)
 	for range 30 {
@@ -333,8 +333,8 @@ func TestNodesThatAreNoKeepersDropOthersRows(t *testing.T) {
 		}
 	}
 	for key, n := range copies {
-		if want := key.Shelf().copies(); n < want || n > want+1 {
-			t.Errorf("%+v has %d copies, on a shelf with %d keepers", key, n, want)
+		if want := key.Shard().copies(); n < want || n > want+1 {
+			t.Errorf("%+v has %d copies, on a shard with %d replicas", key, n, want)
 		}
 	}
 	f.nodes[9].expect(nil)
@@ -422,7 +422,7 @@ func TestAReadTakesLiveRowsWhereTheTreeHasLess(t *testing.T) {
 	if got := f.nodes[0].window(start+20, start+80); !slices.Equal(got, []uint32{6, 9, 12, 15, 18, 21}) {
 		t.Errorf("epochs 2 to 7 have the writes %v", got)
 	}
-	rows, err := f.nodes[1].read(Query{Shelf: HistoryShelf(0), From: start, To: start + 120, Step: 60})
+	rows, err := f.nodes[1].read(Query{Shard: TopShard(0), From: start, To: start + 120, Step: 60})
 	if err != nil || len(rows) != 2 || rows[1].Start != start+60 || len(decodeWrites(rows[0])) != 6 {
 		t.Errorf("by the minute: %v, %v", rows, err)
 	}
@@ -441,8 +441,8 @@ func TestAGroupGivesEachRegionApart(t *testing.T) {
 	f.epochs(6)
 	f.run(time.Minute)
 	counts := map[uint32]int{}
-	for slice := range slicesInUse {
-		rows, err := f.nodes[1].read(Query{Shelf: GroupShelf(region, slice), To: never})
+	for metricShard := range metricShardsInUse {
+		rows, err := f.nodes[1].read(Query{Shard: GroupShard(region, metricShard), To: never})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -457,9 +457,9 @@ func TestAGroupGivesEachRegionApart(t *testing.T) {
 
 func FuzzMessages(f *testing.F) {
 	key := Key{Source: Source{Level: Fleet}, Period: Period{Start: int64(testStart / time.Second), Span: Minute}}
-	q := request{shelf: key.Shelf(), flags: checks, rows: []Row{{Key: key, Weight: 1}}, check: check{to: key.End()}}
+	q := request{shard: key.Shard(), flags: checks, rows: []Row{{Key: key, Weight: 1}}, check: check{to: key.End()}}
 	f.Add(byte(0), q.append([]byte{0, 1}, Source{}))
-	f.Add(byte(1), Query{Shelf: key.Shelf(), To: never, Step: 60}.append([]byte{0, 1, fetches, byte(local)}))
+	f.Add(byte(1), Query{Shard: key.Shard(), To: never, Step: 60}.append([]byte{0, 1, fetches, byte(local)}))
 	f.Add(byte(2), (&response{flags: differs | renames}).append([]byte{0, 1, 0}))
 	f.Fuzz(func(t *testing.T, kind byte, body []byte) {
 		fl := newFleet(t, 1, 2)
@@ -485,6 +485,6 @@ func (opaque) JoinBest([][]Row) ([]byte, error)                      { return ni
 func (opaque) Reopen([]byte, int64) []byte                           { return nil }
 func (opaque) Brief(body []byte) []byte                              { return body }
 func (opaque) Lacking([]Row, []string, []string) []int               { return nil }
-func (opaque) Split([]byte) (none [Slices][]byte, _ error) {
+func (opaque) Split([]byte) (none [MetricShards][]byte, _ error) {
 	return none, wire.ErrMalformed
 }

@@ -21,8 +21,8 @@ const (
 // sides records which of the node's sums are one-sided: all of them until allUntil, and each marked one until its mark ends.
 type sides struct {
 	allUntil time.Duration
-	// marks has each shelf's in the order of their keys. A shelf that changes hands may have one for each of its rows.
-	marks map[Shelf][]mark
+	// marks has each shard's in the order of their keys. A shard that changes hands may have one for each of its rows.
+	marks map[Shard][]mark
 }
 
 type mark struct {
@@ -31,7 +31,7 @@ type mark struct {
 }
 
 func (v *sides) search(key Key) (marks []mark, at int, found bool) {
-	marks = v.marks[key.Shelf()]
+	marks = v.marks[key.Shard()]
 	at, found = slices.BinarySearchFunc(marks, key, func(m mark, key Key) int { return m.Compare(key) })
 	return marks, at, found
 }
@@ -81,12 +81,12 @@ func (s *Service) oneSidedFor(rows []Row) (left time.Duration) {
 
 func (v *sides) mark(key Key, until time.Duration) {
 	if v.marks == nil {
-		v.marks = map[Shelf][]mark{}
+		v.marks = map[Shard][]mark{}
 	}
 	if marks, at, found := v.search(key); found {
 		marks[at].until = max(marks[at].until, until)
 	} else {
-		v.marks[key.Shelf()] = slices.Insert(marks, at, mark{key, until})
+		v.marks[key.Shard()] = slices.Insert(marks, at, mark{key, until})
 	}
 }
 
@@ -116,12 +116,12 @@ func (v *sides) inherit(sum Key, parts []Key) {
 // readsOneSided reports whether a query of the node's own rows may use a one-sided sum.
 func (s *Service) readsOneSided(q Query) bool {
 	s.noteSide()
-	for _, m := range s.sides.marks[q.Shelf] {
+	for _, m := range s.sides.marks[q.Shard] {
 		if m.Start < q.To && q.From < m.End() {
 			return true
 		}
 	}
-	return s.Now.Mono < s.sides.allUntil && (q.Shelf.Level == History || q.Shelf.Level == Group)
+	return s.Now.Mono < s.sides.allUntil && (q.Shard.Level == History || q.Shard.Level == Group)
 }
 
 // AnyOneSided reports whether a read's result is.

@@ -53,7 +53,7 @@ const (
 	Prompt Lag = iota
 	// Slow means that some may not be.
 	Slow
-	// Behind means that so many rows wait that the node is no keeper, and takes none from its peers. It lasts until the disk has taken some.
+	// Behind means that so many rows wait that the node is no replica, and takes none from its peers. It lasts until the disk has taken some.
 	Behind
 	// Full means that it takes none of its own either.
 	Full

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// To add up a busy hour or day takes many seconds of CPU. So a shelf's first keeper does it as the rows come: it keeps a subtotal
-// of each sixth, one step at a time, and at the end adds up those. The other keepers wait for its result. Reads use subtotals too.
+// To add up a busy hour or day takes many seconds of CPU. So a shard's primary does it as the rows come: it keeps a subtotal
+// of each sixth, one step at a time, and at the end adds up those. The other replicas wait for its result. Reads use subtotals too.
 //
 // Subtotals are a cache in the node's own store, and no peer sees them. One is used only while it weighs as much as its parts.
 
@@ -21,7 +21,7 @@ const (
 	// Steps are spread over spreadFor, or all nodes of a host would take theirs at once. Hours go up the tree when that is over, or each level
 	// would be added up anew for each of its parts.
 	spreadFor, risesAfter = 8 * time.Minute, 12 * time.Minute
-	// Other nodes than the first keeper begin othersWait after the period's end. From pacedFor on a sum waits for nothing,
+	// Other nodes than the primary begin othersWait after the period's end. From pacedFor on a sum waits for nothing,
 	// since its minutes may be evicted. Nor does it while the store is over its ceiling by one part in mostExcess.
 	othersWait, pacedFor, mostExcess = 20 * time.Minute, time.Hour, 32
 	// ofSubtotal is the booking in a subtotal's key, whose period is the first of its sixth. Nothing is booked in 1970.
@@ -91,7 +91,7 @@ func (s *Service) isSpent(k Key) bool {
 	if k.Level == History {
 		kept = max(MinutesFor, time.Duration(k.Within().Span.Seconds())*time.Second)
 	}
-	return s.sinceEnd(k.Within()) > kept || k.isAheadOf(s.Now.Wall) || s.isBelow(s.room.floors, k) || len(s.held(k.Shelf()).rows) == 0
+	return s.sinceEnd(k.Within()) > kept || k.isAheadOf(s.Now.Wall) || s.isBelow(s.room.floors, k) || len(s.held(k.Shard()).rows) == 0
 }
 
 // withSubtotals returns rows of one stream, given by key and weight, with subtotals in the place of all the rows of their time.
@@ -115,9 +115,9 @@ func withSubtotals(rows []Row, held map[Key]subtotal) []Row {
 	return rows
 }
 
-// staleSixths returns the sums that would make the subtotals which a shelf lacks, of the hours and days that are still paced.
+// staleSixths returns the sums that would make the subtotals which a shard lacks, of the hours and days that are still paced.
 // It also returns the keys of all such hours and days that are heavy.
-func (s *Service) staleSixths(sh *shelf) (stale []*sum, heavy []Key) {
+func (s *Service) staleSixths(sh *shard) (stale []*sum, heavy []Key) {
 	var all []*sum
 	byKey, bytes := map[Key]*sum{}, map[Key]int64{}
 	for i := range sh.rows {
@@ -127,7 +127,7 @@ func (s *Service) staleSixths(sh *shelf) (stale []*sum, heavy []Key) {
 			continue
 		}
 		if byKey[key] == nil {
-			byKey[key] = &sum{shelf: sh, Row: Row{Key: key.whole()}, subtotal: key}
+			byKey[key] = &sum{shard: sh, Row: Row{Key: key.whole()}, subtotal: key}
 			all = append(all, byKey[key])
 		}
 		m := byKey[key]
@@ -177,10 +177,10 @@ func (s *Service) inSteps(due []*sum) []*sum {
 	}
 	due = slices.DeleteFunc(due, s.waitsToRise)
 	var steps []*sum
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		stale, heavy := s.staleSixths(sh)
 		mayMake := func(m *sum) bool { return sh.first || s.sinceEnd(m.Period) >= othersWait+m.spread() || excess > 0 }
-		isPaced := func(m *sum) bool { return m.shelf == sh && slices.Contains(heavy, m.Key) }
+		isPaced := func(m *sum) bool { return m.shard == sh && slices.Contains(heavy, m.Key) }
 		for _, m := range due {
 			if isPaced(m) && mayMake(m) && !slices.ContainsFunc(stale, func(sixth *sum) bool { return sixth.Key == m.Key }) {
 				steps = append(steps, m)
@@ -189,7 +189,7 @@ func (s *Service) inSteps(due []*sum) []*sum {
 		for _, m := range stale {
 			// A sixth waits for its last rows, which as a rule come within a minute, or half an hour.
 			hasEnded := m.subtotal.sixthEnd()+max(Minute.Seconds(), m.subtotal.Span.Seconds()/2)+int64(m.spread()/time.Second) <= s.cutoff(sh.name)
-			isWanted := m.End() > s.cutoff(sh.name) && sh.first || slices.ContainsFunc(due, func(whole *sum) bool { return whole.shelf == sh && whole.Key == m.Key })
+			isWanted := m.End() > s.cutoff(sh.name) && sh.first || slices.ContainsFunc(due, func(whole *sum) bool { return whole.shard == sh && whole.Key == m.Key })
 			if hasEnded && isWanted && mayMake(m) && !slices.ContainsFunc(m.parts, s.unreadable.has) {
 				steps = append(steps, m)
 			}
@@ -208,7 +208,7 @@ func (s *Service) inSteps(due []*sum) []*sum {
 func (s *Service) inputs(m *sum) []Row {
 	rows := make([]Row, len(m.parts))
 	for i, key := range m.parts {
-		rows[i] = Row{Key: key, Weight: m.shelf.weight(key)}
+		rows[i] = Row{Key: key, Weight: m.shard.weight(key)}
 	}
 	if whole, _ := m.parts[0].rolledInto(); whole != m.Key || m.subtotal.IsSubtotal() {
 		return rows

@@ -81,22 +81,22 @@ func (n *testNode) holds(is func(Key) bool) (keys []Key) {
 	return keys
 }
 
-func TestAHeavyHourIsAddedUpInStepsByItsFirstKeeper(t *testing.T) {
+func TestAHeavyHourIsAddedUpInStepsByItsPrimary(t *testing.T) {
 	testtool.Long(t)
 	f := newFleet(t, 1, 3, 3)
 	f.beHeavy()
 	f.epochs(6 * 60)
 	f.run(pacedFor - time.Minute)
 	all, busiest := f.heavy.work()
-	if streams := len(f.nodes) + (2+1)*slicesInUse; busiest > 2*10 || all > 2*streams*(60+sixths) {
+	if streams := len(f.nodes) + (2+1)*metricShardsInUse; busiest > 2*10 || all > 2*streams*(60+sixths) {
 		t.Errorf("for %d streams nodes added up %d periods, and one of them %d in an epoch", streams, all, busiest)
 	}
-	keepers := 0
+	replicas := 0
 	for _, n := range f.nodes {
-		keepers += len(n.holds(func(k Key) bool { return k.Source == Source(HistoryShelf(0)) && k.Span == Hour && !k.IsSubtotal() }))
+		replicas += len(n.holds(func(k Key) bool { return k.Source == Source(TopShard(0)) && k.Span == Hour && !k.IsSubtotal() }))
 	}
-	if keepers != HistoryKeepers {
-		t.Errorf("%d nodes have the history's hour", keepers)
+	if replicas != HistoryReplicas {
+		t.Errorf("%d nodes have the history's hour", replicas)
 	}
 	f.run(2 * time.Minute)
 	if all, _ := f.heavy.work(); all > 0 {
@@ -122,7 +122,7 @@ func TestAReadUsesASubtotalOnlyWhileItHasEveryRow(t *testing.T) {
 	reader := f.nodes[0]
 	f.heavy.work()
 	reader.expect(nil)
-	if all, _ := f.heavy.work(); all != 4*slicesInUse {
+	if all, _ := f.heavy.work(); all != 4*metricShardsInUse {
 		t.Errorf("a read of four sixths added up %d periods", all)
 	}
 	for _, ends := range [][2]int64{{0, 10}, {1, 10}, {5, 35}, {10, 29}} {
@@ -165,14 +165,14 @@ func TestAStaleSubtotalDoesNotStandForAPartOfItsSixth(t *testing.T) {
 	t.Fatal("no node has kept a subtotal")
 }
 
-// The light processes' hours go up the tree at once. They have each slice in few minutes, so they outweigh the region's minutes of it.
+// The light processes' hours go up the tree at once. They have each metric shard in few minutes, so they outweigh the region's minutes of it.
 func TestARegionsHourThatLacksAProcessDoesNotHideItsMinutes(t *testing.T) {
 	f := newFleet(t, 4, 1)
 	n, region := f.nodes[0], Source{Level: Region, ID: ident.ID{Region: 7}}
 	hour := Period{Start: int64(f.now.Wall/time.Second) - Hour.Seconds(), Span: Hour}
 	n.service.Put(Row{Key: Key{Source: region, Period: hour.In(Minute)}, Weight: 2 * OnTime, Body: encodeWrites([]uint32{3, 6})})
 	n.service.Put(Row{Key: Key{Source: region, Period: hour}, Weight: 60 * OnTime, Body: encodeWrites([]uint32{3})})
-	if rows, err := n.read(Query{Shelf: region.Shelf(), To: never}); len(decodeWrites(rows...)) != 2 {
+	if rows, err := n.read(Query{Shard: region.Shard(), To: never}); len(decodeWrites(rows...)) != 2 {
 		t.Errorf("the region has the writes %v (%v)", decodeWrites(rows...), err)
 	}
 }

@@ -11,9 +11,9 @@ import (
 // A job makes at most maxSums sums, and begins no other once it has read sumBytes.
 const maxSums, sumBytes = 64, 4 << 20
 
-// sum is a row to be made from rows of one shelf.
+// sum is a row to be made from rows of one shard.
 type sum struct {
-	shelf *shelf
+	shard *shard
 	// Row's weight is that of the parts in the index.
 	Row
 	parts []Key
@@ -28,10 +28,10 @@ type sum struct {
 	done   bool
 }
 
-// rolledInto returns the key of the hour or day that a row is part of, if its shelf makes one. Caches make none.
+// rolledInto returns the key of the hour or day that a row is part of, if its shard makes one. Caches make none.
 // Hours are what a row becomes before its minutes expire, and days spare the reader of a month.
 func (k Key) rolledInto() (Key, bool) {
-	switch name, span := k.Shelf(), max(k.Span+1, Hour); {
+	switch name, span := k.Shard(), max(k.Span+1, Hour); {
 	case name.copies() == 1 || name.Level > History || span > Day:
 		return Key{}, false
 	case name.Level == Cluster:
@@ -50,8 +50,8 @@ func (k Key) rolledInto() (Key, bool) {
 // As a rule their hour has long come from below, but the rows there may have been lost.
 const lastRollUp = int64((MinutesFor - 10*time.Minute) / time.Second)
 
-// eachSum yields the keys of the sums that a shelf makes of a row, and the cutoff from which it makes each.
-func (sh *shelf) eachSum(k Key, yield func(sum Key, dueAt int64)) {
+// eachSum yields the keys of the sums that a shard makes of a row, and the cutoff from which it makes each.
+func (sh *shard) eachSum(k Key, yield func(sum Key, dueAt int64)) {
 	if key, ok := k.rolledInto(); ok {
 		yield(key, key.dueAt())
 	}
@@ -73,8 +73,8 @@ func (sh *shelf) eachSum(k Key, yield func(sum Key, dueAt int64)) {
 // standsFor reports whether a sum of some weight leaves none to make of parts that have another. A booking's may be heavier, and yet lack one.
 func (k Key) standsFor(sum, parts uint64) bool { return sum == parts || sum > parts && !k.hasMembers() }
 
-// sums returns what is left to add up of a shelf: each row whose parts outweigh it.
-func (s *Service) sums(sh *shelf) (sums []*sum) {
+// sums returns what is left to add up of a shard: each row whose parts outweigh it.
+func (s *Service) sums(sh *shard) (sums []*sum) {
 	cutoff := s.cutoff(sh.name)
 	if sh.summedTo == cutoff {
 		return nil
@@ -95,9 +95,9 @@ func (s *Service) sums(sh *shelf) (sums []*sum) {
 	}
 	for key, weight := range weights {
 		// A block's sum becomes several rows, and to hold one says nothing of the others.
-		held := key.Level != Block && key.standsFor(s.held(key.Shelf()).weight(key), weight)
+		held := key.Level != Block && key.standsFor(s.held(key.Shard()).weight(key), weight)
 		if !held && !key.standsFor(sh.summed[key], weight) && (key.Level == Process || !s.expired(key)) {
-			due[key] = &sum{shelf: sh, Row: Row{Key: key, Weight: weight}}
+			due[key] = &sum{shard: sh, Row: Row{Key: key, Weight: weight}}
 			sums = append(sums, due[key])
 		}
 	}
@@ -116,19 +116,19 @@ func (s *Service) sums(sh *shelf) (sums []*sum) {
 }
 
 // sum makes the newest of the sums that are due, beside the node, and goes on while there are more.
-func (s *Service) sum(due func(*shelf) []*sum) {
+func (s *Service) sum(due func(*shard) []*sum) {
 	if s.summing || !s.HasRoom() {
 		return
 	}
 	var sums []*sum
-	for _, sh := range s.shelves {
+	for _, sh := range s.shards {
 		sums = append(sums, due(sh)...)
 	}
 	sums = slices.DeleteFunc(sums, func(m *sum) bool { return slices.ContainsFunc(m.parts, s.unreadable.has) })
 	if sums = s.inSteps(sums); len(sums) == 0 {
 		return
 	}
-	// Two shelves may make the same hour, and which comes first decides how it is sent.
+	// Two shards may make the same hour, and which comes first decides how it is sent.
 	slices.SortStableFunc(sums, func(a, b *sum) int { return cmp.Or(cmp.Compare(b.End(), a.End()), a.Compare(b.Key)) })
 	job, store, figures := sums[:min(len(sums), maxSums)], s.Store, s.Figures
 	for _, m := range job {
@@ -192,10 +192,10 @@ func (m *sum) make(store Store, figures Figures) (bytes int) {
 		m.made = []Row{made}
 		return bytes
 	}
-	var bodies [Slices][]byte
+	var bodies [MetricShards][]byte
 	bodies, m.err = figures.Split(made.Body)
-	for slice, body := range bodies {
-		if made.Slice, made.Body = uint8(slice), body; body != nil {
+	for metricShard, body := range bodies {
+		if made.MetricShard, made.Body = uint8(metricShard), body; body != nil {
 			m.made = append(m.made, made)
 		}
 	}
@@ -208,16 +208,16 @@ func (m *sum) listMembers(members ident.Ranges) {
 	}
 }
 
-// over adds up one stretch of time. On a history shelf the rows of each part of it overlap, and only their best counts.
+// over adds up one stretch of time. On a top shard the rows of each part of it overlap, and only their best counts.
 func over(figures Figures, rows []Row, part func(Key) Period, metrics []string, labels ...string) ([]byte, error) {
 	parts := slices.Collect(byPart(rows, part))
-	if rows[0].Shelf().Level != History {
+	if rows[0].Shard().Level != History {
 		return figures.Over(slices.Concat(parts...), metrics, labels...)
 	}
 	return figures.BestOver(parts, metrics, labels...)
 }
 
-// summed stores a sum. The shelf's other keepers make their own hours and days, so they are asked before being sent one.
+// summed stores a sum. The shard's other replicas make their own hours and days, so they are asked before being sent one.
 func (s *Service) summed(m *sum) {
 	if s.missed(m.missed); !m.done || m.missed.any() {
 		return
@@ -235,11 +235,11 @@ func (s *Service) summed(m *sum) {
 			continue
 		}
 		s.sides.inherit(row.Key, m.parts)
-		s.admit(row, func(sh *shelf, e *entry) {
+		s.admit(row, func(sh *shard, e *entry) {
 			if e.Level != Block && e.weight == m.Weight {
-				delete(m.shelf.summed, e.Key)
+				delete(m.shard.summed, e.Key)
 			}
-			if sh != m.shelf {
+			if sh != m.shard {
 				s.offer(sh)
 				return
 			}
@@ -249,10 +249,10 @@ func (s *Service) summed(m *sum) {
 			}
 		})
 	}
-	if m.Level == Block || !m.standsFor(s.held(m.Shelf()).weight(m.Key), m.Weight) {
-		if m.shelf.summed == nil {
-			m.shelf.summed = map[Key]uint64{}
+	if m.Level == Block || !m.standsFor(s.held(m.Shard()).weight(m.Key), m.Weight) {
+		if m.shard.summed == nil {
+			m.shard.summed = map[Key]uint64{}
 		}
-		m.shelf.summed[m.Key] = m.Weight
+		m.shard.summed[m.Key] = m.Weight
 	}
 }

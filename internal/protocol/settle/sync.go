@@ -10,18 +10,18 @@ import (
 
 const (
 	// A request that is sent anyway has a check if the last is nearly checkGap old. Otherwise a tie is checked every
-	// checkGap, or below the group at a tenth of the age of the shelf's newest row, up to longestCheckGap.
+	// checkGap, or below the group at a tenth of the age of the shard's newest row, up to longestCheckGap.
 	checkGap, longestCheckGap = 70 * time.Second, 10 * time.Minute
 	// recent is how old a row may be, in seconds, to be offered to a stand-in at once.
 	recent = 600
 )
 
-// tie is what a node knows of one keeper's copy of a shelf.
+// tie is what a node knows of one replica's copy of a shard.
 type tie struct {
 	link.Peer
 	// bit is the tie's in each entry.
 	bit uint8
-	// named are the keepers that the peer has named, and boot the process that did.
+	// named are the replicas that the peer has named, and boot the process that did.
 	named []link.Peer
 	boot  uint32
 	// checked is set once the peer has compared its rows. From then on it has each row whose bits are clear.
@@ -33,23 +33,23 @@ type tie struct {
 	agreed bool
 	// covered has the pairs of digests, of buckets that differ, with which the peer wanted nothing.
 	covered map[int]uint64
-	// patientUntil is until when old rows wait, since the peer stands in for a keeper that may only be restarting.
+	// patientUntil is until when old rows wait, since the peer stands in for a replica that may only be restarting.
 	patientUntil time.Duration
 	// leftOut counts the rounds in a row that have had no room for its request.
 	leftOut int32
 	// weight is how much of its peer's window the request that is out takes.
 	weight int16
-	// nearest is set on the first of the shelf's ties.
+	// nearest is set on the first of the shard's ties.
 	nearest bool
-	// due is set when there may be something to send, busy while a request is out, and cut once the peer is no keeper.
+	// due is set when there may be something to send, busy while a request is out, and cut once the peer is no replica.
 	due, busy, cut bool
 	// sending is the request that is out, since sentAt.
 	sending *link.Transfer
 	sentAt  time.Duration
 }
 
-// reset forgets which rows a keeper has. The rows after the cutoff are due to it again, and the next check compares the rest.
-func (sh *shelf) reset(t *tie, cutoff int64) {
+// reset forgets which rows a replica has. The rows after the cutoff are due to it again, and the next check compares the rest.
+func (sh *shard) reset(t *tie, cutoff int64) {
 	t.checked, t.covered = false, nil
 	for i := range sh.rows {
 		e := &sh.rows[i]
@@ -60,8 +60,8 @@ func (sh *shelf) reset(t *tie, cutoff int64) {
 	}
 }
 
-// inStep reports whether all the keepers that a shelf is tied to have its rows up to a cutoff, and all of them if the node is stopping.
-func (s *Service) inStep(sh *shelf, cutoff int64) bool {
+// inStep reports whether all the replicas that a shard is tied to have its rows up to a cutoff, and all of them if the node is stopping.
+func (s *Service) inStep(sh *shard, cutoff int64) bool {
 	var bits uint8
 	for _, t := range sh.ties {
 		if bits |= t.bit; !t.checked {
@@ -76,11 +76,11 @@ func (s *Service) inStep(sh *shelf, cutoff int64) bool {
 // sendsOneCopy reports whether the live answer needs the CPU or the bandwidth that second copies of an open minute would take.
 func (s *Service) sendsOneCopy() bool { return s.Link.Strained() || s.Link.Narrow() }
 
-// isUrgent reports whether a row goes to a keeper before its period has ended. A process's row goes to two other nodes,
-// so that it outlives the loss of two disks. A strained node sends only its own, and its keeper passes that on a second later (own.go).
-// Any other row goes to the first keeper, and but for strain from there to the second, which is in another region: a reader may already rely on it.
+// isUrgent reports whether a row goes to a replica before its period has ended. A process's row goes to two other nodes,
+// so that it outlives the loss of two disks. A strained node sends only its own, and its replica passes that on a second later (own.go).
+// Any other row goes to the primary, and but for strain from there to the second, which is in another region: a reader may already rely on it.
 // A stopping one sends all, since a row's process may have gone before it. The rest of that rule is isOrphan.
-func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
+func (s *Service) isUrgent(sh *shard, t *tie, e *entry) bool {
 	switch {
 	case s.stopping, e.isOrphan():
 		return true
@@ -89,24 +89,24 @@ func (s *Service) isUrgent(sh *shelf, t *tie, e *entry) bool {
 	case s.sendsOneCopy():
 		return t.nearest && s.isOwn(e) && !s.yields()
 	}
-	// The first keeper passes a row on to the next, unless that is where it came from.
+	// The primary passes a row on to the next, unless that is where it came from.
 	return s.isOwn(e) || !sh.first || t.nearest || slices.ContainsFunc(sh.ties, func(o *tie) bool { return o.nearest && o.ID == e.ID })
 }
 
-// skips reports whether a stop has no time for a row, which has other keepers.
-func (s *Service) skips(sh *shelf, e *entry) bool {
+// skips reports whether a stop has no time for a row, which has other replicas.
+func (s *Service) skips(sh *shard, e *entry) bool {
 	return s.stopping && s.Link.Strained() && !s.mayBeLast(sh, e)
 }
 
-// lacksSecondCopy reports whether all the keepers that a shelf is tied to may lack a process's row. No node can make such a row again,
-// so it does not wait for a keeper that may only be restarting.
-func (sh *shelf) lacksSecondCopy(e *entry) bool {
+// lacksSecondCopy reports whether all the replicas that a shard is tied to may lack a process's row. No node can make such a row again,
+// so it does not wait for a replica that may only be restarting.
+func (sh *shard) lacksSecondCopy(e *entry) bool {
 	return e.Level == Process && !slices.ContainsFunc(sh.ties, func(t *tie) bool { return (e.unsent|e.unsure)&t.bit == 0 })
 }
 
 // awaitsMinutes reports whether a row is a process's hour, of which a peer may lack a minute that it would take. If only the hour
 // arrived, its writes would pass for delivered, and be in no window of minutes.
-func (s *Service) awaitsMinutes(sh *shelf, t *tie, e *entry, blind bool) bool {
+func (s *Service) awaitsMinutes(sh *shard, t *tie, e *entry, blind bool) bool {
 	if e.Level != Process || e.Span != Hour {
 		return false
 	}
@@ -123,8 +123,8 @@ func (s *Service) awaitsMinutes(sh *shelf, t *tie, e *entry, blind bool) bool {
 
 // plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say.
 // It has at most room rows and offers, and the newest go first.
-func (s *Service) plan(sh *shelf, t *tie, room int) *request {
-	q := &request{shelf: sh.name, named: hashPeers(t.named), check: check{to: s.compared(sh.name)}}
+func (s *Service) plan(sh *shard, t *tie, room int) *request {
+	q := &request{shard: sh.name, named: hashPeers(t.named), check: check{to: s.compared(sh.name)}}
 	c, newest := &q.check, int64(0)
 	c.from = c.to
 	for run := range sh.runs {
@@ -144,7 +144,7 @@ func (s *Service) plan(sh *shelf, t *tie, room int) *request {
 }
 
 // pickRows adds the rows that the peer lacks, and offers those that it may lack. It reports whether any had to be left for later.
-func (s *Service) pickRows(sh *shelf, t *tie, q *request, room int) (left bool) {
+func (s *Service) pickRows(sh *shard, t *tie, q *request, room int) (left bool) {
 	blind := s.passing && !t.tried && sh.name.Level == Cluster
 	patient := s.Now.Mono < t.patientUntil && !s.stopping
 	var spare []Row
@@ -179,7 +179,7 @@ func (s *Service) pickRows(sh *shelf, t *tie, q *request, room int) (left bool) 
 }
 
 // setFlags tells the peer the sender's role and state, and what kind of rows the request has.
-func (s *Service) setFlags(sh *shelf, t *tie, q *request) {
+func (s *Service) setFlags(sh *shard, t *tie, q *request) {
 	if s.stopping {
 		q.flags |= stops
 	}
@@ -198,7 +198,7 @@ func (s *Service) setFlags(sh *shelf, t *tie, q *request) {
 	}
 }
 
-// gapAfterCheck returns how long to wait between two comparisons of a shelf whose newest row is so many seconds old.
+// gapAfterCheck returns how long to wait between two comparisons of a shard whose newest row is so many seconds old.
 // A comparison comes a little early if it can share a request with rows, and later the older the rows are.
 func gapAfterCheck(level Level, idle bool, age int64) time.Duration {
 	switch {
@@ -212,8 +212,8 @@ func gapAfterCheck(level Level, idle bool, age int64) time.Duration {
 	return checkGap
 }
 
-// addCheck has a request check the sources of which this node holds rows. A keeper has those of others too.
-func (s *Service) addCheck(sh *shelf, t *tie, q *request) {
+// addCheck has a request check the sources of which this node holds rows. A replica has those of others too.
+func (s *Service) addCheck(sh *shard, t *tie, q *request) {
 	c, sources := &q.check, []Source{}
 	for i := range sh.rows {
 		e := &sh.rows[i]
@@ -244,7 +244,7 @@ func (s *Service) addCheck(sh *shelf, t *tie, q *request) {
 }
 
 // answered takes the reply to a request, or nil if there was none.
-func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
+func (s *Service) answered(sh *shard, t *tie, q *request, r *reply) {
 	if t.busy, t.sending = false, nil; t.cut {
 		return
 	}
@@ -314,7 +314,7 @@ func (s *Service) answered(sh *shelf, t *tie, q *request, r *reply) {
 
 // doubt marks the rows of the buckets in which a peer differs, to be offered. It may simply have more.
 // Those of the peer's empty buckets go unasked, if they are recent or the node is in haste.
-func (sh *shelf) doubt(t *tie, c *check, theirs map[int]uint64, haste bool) {
+func (sh *shard) doubt(t *tie, c *check, theirs map[int]uint64, haste bool) {
 	ours, _ := sh.digests(c)
 	covered := map[int]uint64{}
 	for bucket, digest := range ours {
@@ -337,8 +337,8 @@ func (s *Service) speaksFor(a *response, e *entry) bool {
 	return a.flags&unsaved == 0 && !s.isBelow(a.floors, e.Key) && !s.mayBeRefused(e.Key)
 }
 
-// delivered acts on the rows that a keeper is known to have: it reports the node's own, and drops others' if it may.
-func (s *Service) delivered(sh *shelf, t *tie, q *request, a *response) {
+// delivered acts on the rows that a replica is known to have: it reports the node's own, and drops others' if it may.
+func (s *Service) delivered(sh *shard, t *tie, q *request, a *response) {
 	has := func(e *entry) bool { return t.checked && (e.unsent|e.unsure)&t.bit == 0 && s.speaksFor(a, e) }
 	for i := range sh.rows {
 		if e := &sh.rows[i]; has(e) {
@@ -349,7 +349,7 @@ func (s *Service) delivered(sh *shelf, t *tie, q *request, a *response) {
 	}
 	switch {
 	case a.flags&releases == 0 || sh.first || len(q.rows) > 0:
-	case sh.name != AnswersShelf:
+	case sh.name != AnswersShard:
 		s.drop(sh, func(e *entry) bool { return has(e) && q.check.covers(e) && !s.makes(e) })
 	case s.inStep(sh, EpochOf(s.Epochs, s.Epochs.FirstInFlight(s.Now.Wall)).Start):
 		s.stopSharing(sh)

@@ -96,12 +96,12 @@ func (s *Service) listAgain() {
 	}
 	for key, weight := range s.Store.All() {
 		if !s.subtotals.note(key, weight) {
-			s.index(s.shelf(key.Shelf()), Row{Key: key, Weight: weight})
+			s.index(s.shard(key.Shard()), Row{Key: key, Weight: weight})
 		}
 	}
 }
 
-// isAiling reports whether the node's store is behind, stuck or unreadable, so that it declines to be a keeper.
+// isAiling reports whether the node's store is behind, stuck or unreadable, so that it declines to be a replica.
 // Those that take its place may lack rows that it has.
 func (s *Service) isAiling() bool {
 	isLong := func(since time.Duration) bool { return s.Now.Mono > since+stuckAfter }

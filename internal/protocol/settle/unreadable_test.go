@@ -36,16 +36,16 @@ func (n *testNode) failReads() (mend func()) {
 	return func() { clear(disk.keys) }
 }
 
-func TestRowsThatNoKeeperCanReadAreNotTakenForAbsent(t *testing.T) {
+func TestRowsThatNoReplicaCanReadAreNotTakenForAbsent(t *testing.T) {
 	for seed := range uint64(4) {
-		f, q := newFleet(t, seed, 8), Query{Shelf: HistoryShelf(0), To: never}
+		f, q := newFleet(t, seed, 8), Query{Shard: TopShard(0), To: never}
 		f.nodes[0].putLongMinute(10)
 		f.run(5 * time.Minute)
 		var mends []func()
 		for _, n := range f.nodes {
 			mends = append(mends, n.failReads())
 		}
-		for round := range 3 { // By the second, the keepers have left the keeping to nodes that hold nothing.
+		for round := range 3 { // By the second, the replicas have left the keeping to nodes that hold nothing.
 			for i, n := range f.nodes {
 				if rows, err := n.read(q); !errors.Is(err, ErrUnreached) {
 					t.Fatalf("seed %d, round %d: #%d reads %v (%v)", seed, round, i, rows, err)
@@ -65,7 +65,7 @@ func TestRowsThatNoKeeperCanReadAreNotTakenForAbsent(t *testing.T) {
 	}
 }
 
-func TestALateWriteCountsThoughAKeeperCannotReadItsRows(t *testing.T) {
+func TestALateWriteCountsThoughAReplicaCannotReadItsRows(t *testing.T) {
 	for ailing := range 5 {
 		f := newFleet(t, 1, 5)
 		f.epochs(12)
@@ -90,7 +90,7 @@ func TestAStopOwnsUpToRowsThatItCannotReadAndPassesOnTheOthers(t *testing.T) {
 	f.epochs(2)
 	peer.side = 0
 	n.service.Pass()
-	n.findTakers()
+	n.findTargets()
 	f.run(3 * time.Second)
 	if _, err := peer.store.Get(n.minute.Key); err != nil {
 		t.Error("a row that can be read has not left")
@@ -121,7 +121,7 @@ func (u *unlisted) All() iter.Seq2[Key, uint64] {
 }
 
 func TestRowsThatCannotBeListedAreNotTakenForAbsent(t *testing.T) {
-	f, q := newFleet(t, 1, 1), Query{Shelf: HistoryShelf(0), To: never}
+	f, q := newFleet(t, 1, 1), Query{Shard: TopShard(0), To: never}
 	n := f.nodes[0]
 	n.putLongMinute(10)
 	f.run(time.Minute)

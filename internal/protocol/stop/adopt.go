@@ -95,8 +95,8 @@ func (m *Machine) Handle(from link.Sender, body []byte) error {
 	}
 	m.closedBy(from)
 	if len(encoded) == 0 && says == refers && m.exit.stopping {
-		if stayer := link.ReadPeer(r); r.Err() == nil && stayer.ID != m.self {
-			m.noteRunning(stayer)
+		if stayingPeer := link.ReadPeer(r); r.Err() == nil && stayingPeer.ID != m.self {
+			m.noteRunning(stayingPeer)
 		}
 		return r.Err()
 	}

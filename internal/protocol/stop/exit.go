@@ -12,12 +12,12 @@ import (
 )
 
 // There is one way out. A stop takes it at once, and a leave when its last epoch has closed. The node gives peers
-// every summary, row and record that it holds, says goodbye, and is done. It goes on for longer only while some data has no taker.
+// every summary, row and record that it holds, says goodbye, and is done. It goes on for longer only while some data has no target.
 const (
 	// Together handOverFor and goodbyeFor keep an ordinary stop under 2.5 s.
 	handOverFor = 1800 * time.Millisecond
 	goodbyeFor  = 500 * time.Millisecond
-	// rowsFor is how long a stop waits to pass on rows that have other keepers. They go on during the goodbyes.
+	// rowsFor is how long a stop waits to pass on rows that have other replicas. They go on during the goodbyes.
 	rowsFor = 1200 * time.Millisecond
 	// queuedTries is how many exchanges each is given beyond that, where replies queue, up to longestTries.
 	queuedTries, longestTries = 4, 1500 * time.Millisecond
@@ -153,7 +153,7 @@ type Unplaced struct {
 // Unplaced returns what would go with the process now.
 func (m *Machine) Unplaced() Unplaced {
 	u := Unplaced{Readings: m.host.Rows.Untaken(), ForGood: m.exit.forGood, Unannounced: m.exit.unannounced}
-	if u.Rows, u.HasPeers, u.PeerStays = m.host.Rows.Stranded(), len(m.handOver.heirs) > 0, m.handOver.hasStayer(); u.HasPeers {
+	if u.Rows, u.HasPeers, u.PeerStays = m.host.Rows.Stranded(), len(m.handOver.candidates) > 0, m.handOver.hasStayingPeer(); u.HasPeers {
 		u.Records = m.host.Records.Unplaced()
 	}
 	for _, l := range m.unplaced() {
@@ -204,7 +204,7 @@ func (m *Machine) NoteProgress(from link.Sender) {
 	if !m.exit.stopping || from.ID == m.self {
 		return
 	}
-	closed := m.heardHeir(from)
+	closed := m.heardCandidate(from)
 	if m.link.IsDelivering(link.KindReply) {
 		m.NoteCopying(from)
 	}
@@ -235,7 +235,7 @@ func (m *Machine) giveUpAt() time.Duration {
 	if m.host.Records.Unplaced() > 0 {
 		copied := m.hopeEnds(max(x.hopeAt, m.link.ResumedAt()))
 		switch {
-		case !m.handOver.hasStayer():
+		case !m.handOver.hasStayingPeer():
 		case m.host.Records.HasLastCopy():
 			copied += lull - hopeLasts
 		case m.link.Strained(): // Spare copies would hold a deploy up.
@@ -307,7 +307,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 	if x.rows = rows; !x.signalled { // After a signal, a supervisor kills the process whatever it is doing.
 		x.endsBy = max(x.endsBy, m.host.Rows.MovedAt()+Limit)
 	}
-	next = min(next, m.seekTaker(), m.seekSuccessors())
+	next = min(next, m.seekTarget(), m.seekSuccessors())
 	until := m.giveUpAt()
 	if !relieved {
 		// A root that goes just before its total is out leaves its children to start again, with no time to.
@@ -327,7 +327,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 		return min(next, serves), false
 	}
 	x.phase, x.silent, x.silentAt = lingering, true, m.now.Mono
-	// After a goodbye nobody counts this node's stripes afresh, so it waits until they are safe.
+	// After a goodbye nobody counts this node's series shards afresh, so it waits until they are safe.
 	if m.host.Records.Unplaced() == 0 {
 		m.sayGoodbye()
 	}
@@ -337,7 +337,7 @@ func (m *Machine) stepStop() (next time.Duration, finished bool) {
 // hasPassedRows reports whether the stop need no longer wait for settlement's rows.
 func (m *Machine) hasPassedRows() bool {
 	x := &m.exit
-	return x.rows == settle.Passed || x.rows == settle.SpareCopies && m.now.Mono >= x.began+rowsFor || x.rows == settle.NoTaker && m.isLastToGo() && !m.takesItsDataAlong()
+	return x.rows == settle.Passed || x.rows == settle.SpareCopies && m.now.Mono >= x.began+rowsFor || x.rows == settle.NoTarget && m.isLastToGo() && !m.takesItsDataAlong()
 }
 
 // isSpare reports whether the node may go before the totals in flight have come. Where others

@@ -18,7 +18,7 @@ const (
 	recordsWait = scaleInShows / 2
 	// A stop is part of a scale-in if some peer stays, and scaleInPeers more are stopping than have just come back.
 	scaleInPeers = 4
-	// Readers fetch a stripe's last layers along the tree, so the node keeps its place for readersTake after they are made.
+	// Readers fetch a series shard's last layers along the tree, so the node keeps its place for readersTake after they are made.
 	// Hosts that have added the epoch up within slowFinish of the stop have the CPU to find another way.
 	readersTake, slowFinish = 4 * time.Second, 3 * time.Second
 	// finishLimit is how much of Limit a node may keep its place for. The rest is for its records and its goodbyes.
@@ -55,8 +55,8 @@ func (m *Machine) stepFinishing(placed bool) time.Duration {
 // a scale-in on busy hosts. placed says that the hand-over awaits no peer. It is no scale-in if no peer stays, since a quick restart is then the better hope.
 func (m *Machine) keepsPlaceUntil(placed bool) (until time.Duration, sure bool) {
 	x := &m.exit
-	stayers, stopping, _ := m.handOver.sortHeirs()
-	scaleIn := len(stayers) > 0 && len(stopping) >= scaleInPeers+m.restarted()
+	stayingPeers, stopping, _ := m.handOver.sortCandidates()
+	scaleIn := len(stayingPeers) > 0 && len(stopping) >= scaleInPeers+m.restarted()
 	// Mere jitter makes a host seem busy. Only an overloaded one needs seconds for a new tree, so only that waits for a close which is so far off.
 	until, closingUntil := m.unfinishedUntil(engine.Lead), m.unfinishedUntil(scaleInShows)
 	switch {
@@ -64,7 +64,7 @@ func (m *Machine) keepsPlaceUntil(placed bool) (until time.Duration, sure bool) 
 		return until, true
 	case scaleIn && x.busy && closingUntil != 0:
 		return closingUntil, true
-	case len(stopping) >= len(stayers) && (scaleIn || !placed):
+	case len(stopping) >= len(stayingPeers) && (scaleIn || !placed):
 		return min(until, x.began+scaleInShows+m.queueing()), false
 	}
 	return 0, false

@@ -15,20 +15,20 @@ import (
 )
 
 const (
-	adopters = member.Adopters
-	// A peer that has not taken a summary within its timeout and adopterPatience is passed over.
-	adopterPatience = 150 * time.Millisecond
+	targets = member.HandOverTargets
+	// A peer that has not taken a summary within its timeout and targetPatience is passed over.
+	targetPatience = 150 * time.Millisecond
 	// A summary of over heavyLeaf bytes goes only to peers that have answered a knock, and to one alone until
 	// that has it. Such a peer is known to be up, so it has heavyPatience. Needless copies would crowd out the needed ones.
 	heavyLeaf, heavyPatience = 32 << 10, 700 * time.Millisecond
-	// A node with over fewParcels knocks first too, or the retries to peers that have gone would use up its allowance.
+	// A node with over fewParcels knocks first too, or the retries to peers that have gone would use up its datagram rate limit.
 	fewParcels = 4
-	// Each wave of knocks reaches twice as many heirs as the one a waveGap before it.
+	// Each wave of knocks reaches twice as many candidates as the one a waveGap before it.
 	waveGap, maxWaves = 200 * time.Millisecond, 6
-	// The heirs that have stopped are called in turn, successorsCalled in each successorGap.
+	// The candidates that have stopped are called in turn, successorsCalled in each successorGap.
 	successorGap, successorsCalled = 2 * time.Second, 16
-	// maxHeirs bounds the peers that a stop adds to those that it began with.
-	maxHeirs = 1024
+	// maxCandidates bounds the peers that a stop adds to those that it began with.
+	maxCandidates = 1024
 )
 
 // handOver is the summaries adopted from nodes that have stopped and, once this one stops, their way to others.
@@ -36,22 +36,22 @@ type handOver struct {
 	leaves []*leaf
 	// parcels are all that the node had when it stopped, the newest first. They outlast their epochs.
 	parcels []*parcel
-	// heirs are offered each parcel in this order.
-	heirs  []*heir
-	byPeer map[link.Peer]*heir
+	// candidates are offered each parcel in this order.
+	candidates []*candidate
+	byPeer     map[link.Peer]*candidate
 	// gone are the nodes that were known to have stopped when this one did.
 	gone   []ident.ID
 	sought []sought
 	// The next wave of knocks is due at waveAt, and waves have gone before it.
 	waves  int
 	waveAt time.Duration
-	// successorsAt is when the heirs that have stopped are next called, and called counts those calls.
+	// successorsAt is when the candidates that have stopped are next called, and called counts those calls.
 	successorsAt time.Duration
 	called       int
 }
 
-// heir is a peer that a stopping node may give summaries to.
-type heir struct {
+// candidate is a peer that a stopping node may give summaries to. One that takes them is a hand-over target.
+type candidate struct {
 	link.Peer
 	// company is set if the peer was running lately. missed is set if it is also not known to have stopped, so that its silence may mean that it is out of reach.
 	company, missed bool
@@ -72,12 +72,12 @@ type heir struct {
 	knock, refusal *link.Transfer
 }
 
-// parcel is a leaf on its way to heirs.
+// parcel is a leaf on its way to candidates.
 type parcel struct {
 	*leaf
-	// offers has a place for each heir.
+	// offers has a place for each candidate.
 	offers []offer
-	// message is the leaf as it is sent, and spare the same once an heir has it.
+	// message is the leaf as it is sent, and spare the same once a candidate has it.
 	message, spare []byte
 }
 
@@ -94,7 +94,7 @@ type offerState uint8
 const (
 	offerUnmade offerState = iota
 	offerUnderWay
-	// An offer is ready once the heir has answered the knock.
+	// An offer is ready once the candidate has answered the knock.
 	offerReady
 	offerSilent
 	offerRefused
@@ -103,37 +103,37 @@ const (
 
 func (p *parcel) heavy() bool { return len(p.encoded) > heavyLeaf }
 
-func (p *parcel) taken() (heirs int) {
+func (p *parcel) taken() (candidates int) {
 	for _, o := range p.offers {
 		if o.transfer.Acked() {
-			heirs++
+			candidates++
 		}
 	}
-	return heirs
+	return candidates
 }
 
 // startHandOver makes a parcel of each leaf that can still count.
 func (m *Machine) startHandOver() {
 	h := &m.handOver
 	m.link.Stopping()
-	h.byPeer = map[link.Peer]*heir{}
+	h.byPeer = map[link.Peer]*candidate{}
 	for _, p := range slices.Concat(m.host.Contacts.Successors(), m.host.Contacts.Links()) {
 		if h.byPeer[p] == nil {
-			h.add(&heir{Peer: p})
+			h.add(&candidate{Peer: p})
 		}
 	}
 	m.takeRoll()
 	m.inheritSought()
 	for _, l := range h.leaves {
 		if m.mayStillCount(l) && !m.settled(l) {
-			h.parcels = append(h.parcels, &parcel{leaf: l, offers: make([]offer, len(h.heirs))})
+			h.parcels = append(h.parcels, &parcel{leaf: l, offers: make([]offer, len(h.candidates))})
 		}
 	}
 	slices.SortStableFunc(h.parcels, func(a, b *parcel) int { return cmp.Compare(b.epoch, a.epoch) })
 }
 
-func (h *handOver) add(to *heir) *heir {
-	h.heirs, h.byPeer[to.Peer] = append(h.heirs, to), to
+func (h *handOver) add(to *candidate) *candidate {
+	h.candidates, h.byPeer[to.Peer] = append(h.candidates, to), to
 	for _, p := range h.parcels {
 		p.offers = append(p.offers, offer{})
 	}
@@ -176,11 +176,11 @@ func (m *Machine) refuse(peer link.Peer) {
 
 // isRefusing reports whether a peer may have yet to hear that.
 func (h *handOver) isRefusing() bool {
-	return slices.ContainsFunc(h.heirs, func(to *heir) bool { return to.refusal != nil && !to.refusal.Acked() })
+	return slices.ContainsFunc(h.candidates, func(to *candidate) bool { return to.refusal != nil && !to.refusal.Acked() })
 }
 
 func (h *handOver) refusedBy(from link.Peer, epoch int64, node ident.ID) {
-	at := slices.IndexFunc(h.heirs, func(to *heir) bool { return to.Peer == from })
+	at := slices.IndexFunc(h.candidates, func(to *candidate) bool { return to.Peer == from })
 	for _, p := range h.parcels {
 		if at >= 0 && p.epoch == epoch && p.node.First() == node {
 			p.offers[at].refused = true
@@ -188,23 +188,23 @@ func (h *handOver) refusedBy(from link.Peer, epoch int64, node ident.ID) {
 	}
 }
 
-// noteRunning takes a sign that a peer is running, and returns it as an heir, or nil if there are too many.
-func (m *Machine) noteRunning(peer link.Peer) *heir {
+// noteRunning takes a sign that a peer is running, and returns it as a candidate, or nil if there are too many.
+func (m *Machine) noteRunning(peer link.Peer) *candidate {
 	h := &m.handOver
 	to := h.byPeer[peer]
-	if to == nil && len(h.heirs) >= maxHeirs {
+	if to == nil && len(h.candidates) >= maxCandidates {
 		return nil
 	}
 	if to == nil {
-		to = h.add(&heir{Peer: peer})
+		to = h.add(&candidate{Peer: peer})
 	}
 	to.heardAt = m.now.Mono
 	m.link.Favour(peer, m.exit.limit())
 	return to
 }
 
-// heardHeir takes a datagram from a peer, and reports whether that is known to be stopping. Its successor may take what it would not.
-func (m *Machine) heardHeir(from link.Sender) (closed bool) {
+// heardCandidate takes a datagram from a peer, and reports whether that is known to be stopping. Its successor may take what it would not.
+func (m *Machine) heardCandidate(from link.Sender) (closed bool) {
 	to := m.noteRunning(from.Peer)
 	if to == nil {
 		return false
@@ -225,7 +225,7 @@ func (m *Machine) NoteJoined(from link.Sender) {
 
 // callers returns the peers that have been heard during the stop, and are not stopping themselves.
 func (h *handOver) callers() (peers []link.Peer) {
-	for _, to := range h.heirs {
+	for _, to := range h.candidates {
 		if to.heardAt != 0 && !to.closed {
 			peers = append(peers, to.Peer)
 		}
@@ -233,34 +233,34 @@ func (h *handOver) callers() (peers []link.Peer) {
 	return peers
 }
 
-// stepHandOver offers each parcel to further heirs until enough have it. It returns when it next will, and whether it is done.
+// stepHandOver offers each parcel to further candidates until enough have it. It returns when it next will, and whether it is done.
 func (m *Machine) stepHandOver() (next time.Duration, finished bool) {
 	next, finished = clock.Never, true
 	for _, p := range m.handOver.parcels {
 		due, open := m.stepParcel(p)
 		next, finished = min(next, due), finished && !open
 	}
-	m.referToStayer()
+	m.referToStayingPeer()
 	return min(next, m.shareGone()), finished
 }
 
-// stepParcel returns when it next has work, and whether the parcel still waits for any heir.
+// stepParcel returns when it next has work, and whether the parcel still waits for any candidate.
 func (m *Machine) stepParcel(p *parcel) (next time.Duration, open bool) {
 	taken := p.taken()
-	if taken >= adopters || m.expired(p.leaf) {
+	if taken >= targets || m.expired(p.leaf) {
 		for i := range p.offers {
 			m.noteTaken(p, i)
 			p.offers[i].transfer.Cancel()
 		}
 		return clock.Never, false
 	}
-	// Two heirs replace each that fails, so the search widens quickly when most of the fleet is stopping.
+	// Two candidates replace each that fails, so the search widens quickly when most of the fleet is stopping.
 	// On busy hosts a silent one is more likely slow, and each needless copy is carried up the tree.
-	wanted, perRefused, perSilent := adopters, 2, 2
+	wanted, perRefused, perSilent := targets, 2, 2
 	if m.repliesQueue() {
 		perRefused, perSilent = 2-min(taken, 1), 1-min(taken, 1)
 	}
-	turns := adopters - taken
+	turns := targets - taken
 	switch {
 	case !p.heavy():
 		turns = len(p.offers)
@@ -299,9 +299,9 @@ func (m *Machine) stepParcel(p *parcel) (next time.Duration, open bool) {
 	return next, open
 }
 
-// offerState brings a parcel's offer to an heir up to date.
+// offerState brings a parcel's offer to a candidate up to date.
 func (m *Machine) offerState(p *parcel, i int) offerState {
-	o, to := &p.offers[i], m.handOver.heirs[i]
+	o, to := &p.offers[i], m.handOver.candidates[i]
 	switch {
 	case o.transfer.Acked():
 		return offerTaken
@@ -321,15 +321,15 @@ func (m *Machine) offerState(p *parcel, i int) offerState {
 	return offerUnderWay
 }
 
-// passOverAt returns when another heir is tried beside this one.
+// passOverAt returns when another candidate is tried beside this one.
 func (m *Machine) passOverAt(p *parcel, i int) time.Duration {
 	o := p.offers[i]
-	return o.since + m.patienceFor(m.handOver.heirs[i], p.heavy() && o.transfer != nil)
+	return o.since + m.patienceFor(m.handOver.candidates[i], p.heavy() && o.transfer != nil)
 }
 
-// patienceFor returns how long an heir has to take a message.
-func (m *Machine) patienceFor(to *heir, heavy bool) time.Duration {
-	patience := adopterPatience
+// patienceFor returns how long a candidate has to take a message.
+func (m *Machine) patienceFor(to *candidate, heavy bool) time.Duration {
+	patience := targetPatience
 	if heavy {
 		patience = heavyPatience
 	}
@@ -341,7 +341,7 @@ func (m *Machine) makeOffer(p *parcel, i int) {
 	if !p.heavy() && len(m.handOver.parcels) <= fewParcels {
 		m.sendParcel(p, i)
 	} else {
-		m.knock(m.handOver.heirs[i])
+		m.knock(m.handOver.candidates[i])
 	}
 }
 
@@ -354,17 +354,17 @@ func (m *Machine) sendParcel(p *parcel, i int) {
 		*message = wire.AppendBool(wire.AppendBytes(nil, p.encoded), spare)
 	}
 	p.offers[i].since = m.now.Mono
-	p.offers[i].transfer = m.link.Deliver(m.handOver.heirs[i].Peer, link.KindHandOver, *message, link.Eager, m.exit.limit())
+	p.offers[i].transfer = m.link.Deliver(m.handOver.candidates[i].Peer, link.KindHandOver, *message, link.Eager, m.exit.limit())
 }
 
-// noteTaken learns from an offer that an heir stays. It may then take the records that no other would.
+// noteTaken learns from an offer that a candidate stays. It may then take the records that no other would.
 func (m *Machine) noteTaken(p *parcel, i int) {
 	if p.offers[i].transfer.Acked() {
-		m.noteStays(m.handOver.heirs[i])
+		m.noteStays(m.handOver.candidates[i])
 	}
 }
 
-func (m *Machine) noteStays(to *heir) {
+func (m *Machine) noteStays(to *candidate) {
 	if !to.stays {
 		to.stays, m.exit.hopeAt = true, m.now.Mono
 		m.host.Records.Stays(to.Peer)
@@ -385,27 +385,27 @@ func (m *Machine) unplaced() (leaves []*leaf) {
 }
 
 // repliesQueue reports whether hosts are so busy that a silent peer is more likely slow than gone.
-func (m *Machine) repliesQueue() bool { return m.link.Queueing() > adopterPatience/3 }
+func (m *Machine) repliesQueue() bool { return m.link.Queueing() > targetPatience/3 }
 
 // knock asks a peer whether it would take anything. One that has yet to join is asked until it has.
-func (m *Machine) knock(to *heir) {
+func (m *Machine) knock(to *candidate) {
 	if to.knock == nil {
 		to.knock = m.link.Deliver(to.Peer, link.KindHandOver, handOverNote(knocks), link.Eager, m.exit.limit())
 	}
 }
 
-// seekTaker knocks at ever more heirs while rows have no taker, unless a parcel is asking them all anyway. It returns when it next has work.
-func (m *Machine) seekTaker() time.Duration {
+// seekTarget knocks at ever more candidates while rows have no target, unless a parcel is asking them all anyway. It returns when it next has work.
+func (m *Machine) seekTarget() time.Duration {
 	h := &m.handOver
-	if m.exit.rows != settle.NoTaker || slices.ContainsFunc(m.unplaced(), m.mayStillCount) {
+	if m.exit.rows != settle.NoTarget || slices.ContainsFunc(m.unplaced(), m.mayStillCount) {
 		return clock.Never
 	}
 	isDue := m.now.Mono >= h.waveAt
 	if isDue {
 		h.waves, h.waveAt = min(h.waves+1, maxWaves), m.now.Mono+waveGap+2*m.link.Stretch()
 	}
-	for i, to := range h.heirs {
-		if to.closed || i >= adopters<<h.waves && to.heardAt == 0 {
+	for i, to := range h.candidates {
+		if to.closed || i >= targets<<h.waves && to.heardAt == 0 {
 			continue
 		}
 		if m.knock(to); to.knock.Acked() && (isDue || !to.stays) {
@@ -416,21 +416,21 @@ func (m *Machine) seekTaker() time.Duration {
 	return h.waveAt
 }
 
-// seekSuccessors calls the heirs that have stopped while rows have no taker, since their next processes may not know of this node.
+// seekSuccessors calls the candidates that have stopped while rows have no target, since their next processes may not know of this node.
 // Any peer that is heard is given the rows, even before it has joined. It returns when it next has work.
 func (m *Machine) seekSuccessors() time.Duration {
 	h := &m.handOver
-	if m.exit.rows != settle.NoTaker || !m.exit.silent {
+	if m.exit.rows != settle.NoTarget || !m.exit.silent {
 		return clock.Never
 	}
-	for _, to := range h.heirs {
+	for _, to := range h.candidates {
 		if !to.closed && to.heardAt == m.now.Mono {
 			m.host.Rows.Joining(to.Peer)
 		}
 	}
 	if m.now.Mono >= h.successorsAt {
 		h.successorsAt = m.now.Mono + successorGap
-		_, stopping, _ := h.sortHeirs()
+		_, stopping, _ := h.sortCandidates()
 		for range min(len(stopping), successorsCalled) {
 			h.called++
 			m.link.Deliver(stopping[h.called%len(stopping)].Peer, link.KindCheck, nil, link.Slow, h.successorsAt)

@@ -26,50 +26,50 @@ type sought struct {
 	found bool
 }
 
-// sortHeirs returns the heirs that stay and those that are stopping too, and whether there are some of the first, but few.
-func (h *handOver) sortHeirs() (stayers, stopping []*heir, scarce bool) {
-	for _, to := range h.heirs {
+// sortCandidates returns the candidates that stay and those that are stopping too, and whether there are some of the first, but few.
+func (h *handOver) sortCandidates() (stayingPeers, stopping []*candidate, scarce bool) {
+	for _, to := range h.candidates {
 		if to.closed {
 			stopping = append(stopping, to)
 		} else if to.stays {
-			stayers = append(stayers, to)
+			stayingPeers = append(stayingPeers, to)
 		}
 	}
-	return stayers, stopping, len(stayers) > 0 && len(stopping)+len(h.gone) >= scarceShare*len(stayers)
+	return stayingPeers, stopping, len(stayingPeers) > 0 && len(stopping)+len(h.gone) >= scarceShare*len(stayingPeers)
 }
 
-// referToStayer tells the peers that are stopping too of one that stays, if those are scarce, or few and found late.
+// referToStayingPeer tells the peers that are stopping too of one that stays, if those are scarce, or few and found late.
 // By then the others' tries are rare, and the loss of one could end their wait.
-func (m *Machine) referToStayer() {
-	stayers, stopping, scarce := m.handOver.sortHeirs()
-	isLate := m.exit.silent && len(stayers) > 0 && len(stopping) >= fewShare*len(stayers) && !m.link.Strained()
+func (m *Machine) referToStayingPeer() {
+	stayingPeers, stopping, scarce := m.handOver.sortCandidates()
+	isLate := m.exit.silent && len(stayingPeers) > 0 && len(stopping) >= fewShare*len(stayingPeers) && !m.link.Strained()
 	if !scarce && !isLate {
 		return
 	}
 	for i, to := range stopping {
 		if !to.referred {
 			to.referred = true
-			m.link.Send(to.Peer, link.KindHandOver, stayers[i%len(stayers)].Append(handOverNote(refers)))
+			m.link.Send(to.Peer, link.KindHandOver, stayingPeers[i%len(stayingPeers)].Append(handOverNote(refers)))
 		}
 	}
 }
 
-// nameUnheard tells the peers that stay of the heirs that may be running and have said nothing, and of each other.
+// nameUnheard tells the peers that stay of the candidates that may be running and have said nothing, and of each other.
 func (m *Machine) nameUnheard() {
-	stayers, _, scarce := m.handOver.sortHeirs()
-	unheard := slices.DeleteFunc(slices.Clone(m.handOver.heirs), func(to *heir) bool {
+	stayingPeers, _, scarce := m.handOver.sortCandidates()
+	unheard := slices.DeleteFunc(slices.Clone(m.handOver.candidates), func(to *candidate) bool {
 		wanted := to.sought || scarce && to.missed
 		return to.heardAt != 0 || !wanted
 	})
-	if len(stayers) > 1 && (scarce || len(unheard) > 0) {
-		unheard = append(unheard, stayers...) // They may not know each other, and would each make a total.
+	if len(stayingPeers) > 1 && (scarce || len(unheard) > 0) {
+		unheard = append(unheard, stayingPeers...) // They may not know each other, and would each make a total.
 	}
 	for some := range slices.Chunk(unheard, maxUnheard) {
 		note := wire.AppendInt(handOverNote(namesUnheard), len(some))
 		for _, to := range some {
 			note = to.Append(note)
 		}
-		for _, to := range stayers[:min(len(stayers), adopters)] {
+		for _, to := range stayingPeers[:min(len(stayingPeers), targets)] {
 			m.exit.goodbyes = append(m.exit.goodbyes, m.link.Deliver(to.Peer, link.KindHandOver, note, link.Eager, m.goodbyesEnd()))
 		}
 	}
@@ -107,7 +107,7 @@ func (m *Machine) HintFound() {
 	}
 }
 
-// inheritSought makes heirs of the peers that a node still calls when it stops too, so that it names them in its turn.
+// inheritSought makes candidates of the peers that a node still calls when it stops too, so that it names them in its turn.
 func (m *Machine) inheritSought() {
 	h := &m.handOver
 	for _, s := range h.sought {
@@ -116,7 +116,7 @@ func (m *Machine) inheritSought() {
 		}
 		s.call.Cancel()
 		if h.byPeer[s.Peer] == nil {
-			h.add(&heir{Peer: s.Peer})
+			h.add(&candidate{Peer: s.Peer})
 		}
 		h.byPeer[s.Peer].sought = true
 	}

@@ -18,7 +18,7 @@ import (
 // A stop goes on past its ordinary time for one reason: the node has data that no peer which stays is known to have, and some peer may
 // yet take it. So it must tell peers that are out of reach, which are worth waiting for, from peers that have stopped.
 const (
-	// A node that has found no taker after shareAfter tells the peers that are stopping too who has gone.
+	// A node that has found no target after shareAfter tells the peers that are stopping too who has gone.
 	shareAfter = 600 * time.Millisecond
 	// A peer that is taking data, or has yet to join, may be silent for lull.
 	lull = 3 * time.Second
@@ -28,7 +28,7 @@ const (
 	fewShare = 3
 )
 
-// takeRoll finds the nodes that are known to have stopped, and the heirs that may be running.
+// takeRoll finds the nodes that are known to have stopped, and the candidates that may be running.
 func (m *Machine) takeRoll() {
 	h, gone := &m.handOver, map[ident.ID]bool{m.self: true}
 	note := func(id ident.ID) {
@@ -66,13 +66,13 @@ func (m *Machine) lastCompany() []member.Contact {
 // shareGone tells the peers that are stopping too who has gone, while none is known to stay. It returns when it next has work.
 func (m *Machine) shareGone() time.Duration {
 	h := &m.handOver
-	if len(h.gone) == 0 || h.hasStayer() {
+	if len(h.gone) == 0 || h.hasStayingPeer() {
 		return clock.Never
 	}
 	if at := m.exit.began + shareAfter; m.now.Mono < at {
 		return at
 	}
-	for _, to := range h.heirs {
+	for _, to := range h.candidates {
 		if to.closed && !to.informed {
 			to.informed = true
 			m.link.Deliver(to.Peer, link.KindHandOver, goneNote(h.gone), link.Steady, m.now.Mono+hopeLasts)
@@ -99,7 +99,7 @@ func (h *handOver) readGone(r *wire.Reader) error {
 	if r.Err() != nil {
 		return r.Err()
 	}
-	for _, to := range h.heirs {
+	for _, to := range h.candidates {
 		to.missed = to.missed && !slices.Contains(gone, to.ID)
 	}
 	return nil
@@ -113,22 +113,22 @@ func (m *Machine) lastReturnAt(epoch int64) time.Duration {
 // unseen returns how many nodes may be running beside the company: those that had fallen silent earlier, and those behind NAT.
 func (m *Machine) unseen() int { return m.host.Fleet.Absent() + m.hidden() }
 
-// hidden estimates how many other nodes are behind NAT. In a small fleet those are all the running nodes that are not heirs.
+// hidden estimates how many other nodes are behind NAT. In a small fleet those are all the running nodes that are not candidates.
 // In a large one it cannot tell, and returns zero.
 func (m *Machine) hidden() int {
 	expected := m.host.Fleet.Expected()
 	if fleet, _ := m.host.Fleet.LastMajority(); fleet > 0 && expected <= member.SmallFleet {
-		return max(max(fleet, expected-m.host.Fleet.Absent())-1-len(m.handOver.heirs), 0)
+		return max(max(fleet, expected-m.host.Fleet.Absent())-1-len(m.handOver.candidates), 0)
 	}
 	return 0
 }
 
-// seesFleetStop reports whether the silent heirs have more likely crashed than been cut off: most of the fleet is stopping with this node,
+// seesFleetStop reports whether the silent candidates have more likely crashed than been cut off: most of the fleet is stopping with this node,
 // or the silent are few beside those that have stopped. A restart is then to be expected. It is false for a node that leaves for good.
 func (m *Machine) seesFleetStop() bool {
 	others := max(m.host.Fleet.Expected()-1, 1) // The absent count in proportion to the share of the fleet that this node knows.
-	stopping, stopped, missed := 1, 0, (m.unseen()*min(len(m.handOver.heirs), others)+others-1)/others
-	for _, to := range m.handOver.heirs {
+	stopping, stopped, missed := 1, 0, (m.unseen()*min(len(m.handOver.candidates), others)+others-1)/others
+	for _, to := range m.handOver.candidates {
 		if to.closed {
 			stopping++
 		}
@@ -140,15 +140,15 @@ func (m *Machine) seesFleetStop() bool {
 		}
 	}
 	few := stopped > 0 && fewShare*missed <= stopped
-	return !m.exit.forGood && (few || total.Majority(stopping, max(m.host.Fleet.Expected(), len(m.handOver.heirs)+1)))
+	return !m.exit.forGood && (few || total.Majority(stopping, max(m.host.Fleet.Expected(), len(m.handOver.candidates)+1)))
 }
 
-func (h *handOver) hasStayer() bool {
-	return slices.ContainsFunc(h.heirs, func(to *heir) bool { return to.stays && !to.closed })
+func (h *handOver) hasStayingPeer() bool {
+	return slices.ContainsFunc(h.candidates, func(to *candidate) bool { return to.stays && !to.closed })
 }
 
 func (h *handOver) othersStop() bool {
-	return slices.ContainsFunc(h.heirs, func(to *heir) bool { return to.closed })
+	return slices.ContainsFunc(h.candidates, func(to *candidate) bool { return to.closed })
 }
 
 // hasUntakenReadings reports whether the node's own rows, or summaries that an answer can still count, have readings that no peer has taken.
@@ -158,17 +158,17 @@ func (m *Machine) hasUntakenReadings() bool {
 
 // isLastToGo reports whether every other node of the fleet has said that it is stopping too.
 func (m *Machine) isLastToGo() bool {
-	heirs := m.handOver.heirs
-	return m.host.Fleet.Expected() <= len(heirs)+1 && !slices.ContainsFunc(heirs, func(to *heir) bool { return !to.closed })
+	candidates := m.handOver.candidates
+	return m.host.Fleet.Expected() <= len(candidates)+1 && !slices.ContainsFunc(candidates, func(to *candidate) bool { return !to.closed })
 }
 
 // takesItsDataAlong reports whether what no peer takes is lost for certain, and there are peers. Even one that has said goodbye may be back in time.
 func (m *Machine) takesItsDataAlong() bool {
-	return !m.host.Own.Lasts() && (len(m.handOver.heirs) > 0 || m.host.Own.Joined() && m.host.Fleet.Expected() > 1)
+	return !m.host.Own.Lasts() && (len(m.handOver.candidates) > 0 || m.host.Own.Joined() && m.host.Fleet.Expected() > 1)
 }
 
-// silenceAllowed returns how long an heir is awaited after it was last heard. One that has joined and answers no knock has most likely exited.
-func (to *heir) silenceAllowed(hasReadings bool) time.Duration {
+// silenceAllowed returns how long a candidate is awaited after it was last heard. One that has joined and answers no knock has most likely exited.
+func (to *candidate) silenceAllowed(hasReadings bool) time.Duration {
 	if to.joined && !to.stays && !hasReadings {
 		return hopeLasts
 	}
@@ -181,14 +181,14 @@ func (m *Machine) awaitedUntil() time.Duration {
 	if !hasReadings && x.rows > settle.LastCopies {
 		return 0
 	}
-	if m.takesItsDataAlong() || x.forGood && h.hasStayer() {
+	if m.takesItsDataAlong() || x.forGood && h.hasStayingPeer() {
 		return x.limit()
 	}
 	until, anyMissed := max(m.hopeEnds(m.link.ResumedAt()), m.host.Rows.AwaitedUntil()), false
-	if x.rows == settle.Passed { // Their taker is running, although settlement's datagrams mark no heir as heard.
+	if x.rows == settle.Passed { // Their target is running, although settlement's datagrams mark no candidate as heard.
 		until = max(until, x.rowsPassedAt+lull)
 	}
-	for _, to := range h.heirs {
+	for _, to := range h.candidates {
 		if to.closed {
 			continue
 		}

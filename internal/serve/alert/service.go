@@ -28,8 +28,8 @@ type Node interface {
 	Enter(summary.Lots)
 	Report(code, message string)
 	Resolve(code string)
-	KeepNotes(ctx context.Context, name string, notes <-chan []byte)
-	LastNote(name string) []byte
+	KeepCheckpoints(ctx context.Context, name string, notes <-chan []byte)
+	LastCheckpoint(name string) []byte
 }
 
 // Host is what a Service runs on.
@@ -80,7 +80,7 @@ func replace[T any](c chan T, v T) {
 func (s *Service) Run(ctx context.Context) {
 	sender := newSender(s.host)
 	defer close(sender.toSave)
-	go s.host.Node.KeepNotes(ctx, savedName, sender.toSave)
+	go s.host.Node.KeepCheckpoints(ctx, savedName, sender.toSave)
 	var look <-chan time.Time
 	for {
 		select {

@@ -30,7 +30,7 @@ func unsharedIn(s *state.State, expected int) map[state.Key]*state.Alert {
 
 // restoreUnshared takes those that the node's last process saved.
 func (s *sender) restoreUnshared() {
-	s.saved = state.Read(summary.Lot{Note: string(s.Node.LastNote(savedName))}).Open
+	s.saved = state.Read(summary.Lot{Note: string(s.Node.LastCheckpoint(savedName))}).Open
 	s.unshared = maps.Clone(s.saved)
 }
 

@@ -219,8 +219,8 @@ func (m *machine) History(int64) []agent.Answer { return slices.Clone(m.answers)
 func (m *machine) Enter(lots summary.Lots)      { m.entered = lots }
 func (m *machine) Resolve(code string)          { delete(m.problems, code) }
 
-func (*machine) KeepNotes(context.Context, string, <-chan []byte) {}
-func (m *machine) LastNote(string) []byte                         { return m.disk }
+func (*machine) KeepCheckpoints(context.Context, string, <-chan []byte) {}
+func (m *machine) LastCheckpoint(string) []byte                         { return m.disk }
 
 func (m *machine) Report(code, message string) {
 	if m.problems == nil {

@@ -34,9 +34,9 @@ func TestAPageOpenedInsideACut(t *testing.T) {
 	}
 	testtool.Must(t, f.AwaitFinal(12))
 	healthy := f.Base() + 6
-	// The last nodes are regions of their own. The stripe's root has all its past, so it would lack nothing inside a cut.
+	// The last nodes are regions of their own. The series shard's root has all its past, so it would lack nothing inside a cut.
 	inside := 11
-	for slices.Contains([]int{stripeRoot(s, f.Base()), stripeRoot(s, f.Base()+f.Epoch()+1)}, s.Nodes[inside].Region) {
+	for slices.Contains([]int{seriesShardRoot(s, f.Base()), seriesShardRoot(s, f.Base()+f.Epoch()+1)}, s.Nodes[inside].Region) {
 		inside--
 	}
 	f.Cut(scenario.Regions(s.Nodes[inside].Region))
@@ -65,10 +65,10 @@ func TestAPageOpenedInsideACut(t *testing.T) {
 	page.row("by-region", s.RegionName(0), fmt.Sprintf("%[1]d / %[1]d", regionSize(s, s.Nodes[0].Region)))
 }
 
-// stripeRoot returns the region that adds up an epoch's only stripe.
-func stripeRoot(s *scenario.Scenario, epoch int64) int {
+// seriesShardRoot returns the region that adds up an epoch's only series shard.
+func seriesShardRoot(s *scenario.Scenario, epoch int64) int {
 	place := func(n scenario.Node) lot.Place {
-		tree := lot.Tree{Epoch: epoch, Lane: uint8(engine.Stripe(0, 1))}
+		tree := lot.Tree{Epoch: epoch, Lane: uint8(engine.SeriesShard(0, 1))}
 		return tree.PlaceOf(ident.RegionOf(s.Regions[n.Region]), regionSize(s, n.Region))
 	}
 	return slices.MinFunc(s.Nodes, func(a, b scenario.Node) int { return place(a).Compare(place(b)) }).Region

@@ -52,7 +52,7 @@ func TestNamesListsTheMetricsAndTheirLabels(t *testing.T) {
 	want := api.Catalog{Counters: names{}, Gauges: names{}, Distributions: names{}, Histograms: names{}, Sets: names{}}
 	s.wantNames("", want)
 
-	// So many series travel in stripes.
+	// So many series travel in series shards.
 	const many = 600
 	plain := &summary.Batch{
 		Counters: map[string]uint64{"requests": 1}, Gauges: map[string]float64{"load": 2}, Distributions: map[string][]float64{"ms": {3}},

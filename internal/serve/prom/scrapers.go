@@ -71,9 +71,9 @@ type scrapers struct {
 	last, received moment
 	// frozen is set once they are saved. No page may then show a total that the next process would hold back.
 	frozen bool
-	// notes, if not nil, takes what a process that follows a crash needs. noted is what the last one said.
-	notes local.Notes
-	noted [][2]uint64
+	// checkpoints, if not nil, takes what a process that follows a crash needs. checkpointed is what the last one said.
+	checkpoints  local.Checkpoints
+	checkpointed [][2]uint64
 }
 
 func newScrapers(started time.Time) *scrapers {
@@ -94,7 +94,7 @@ func (ss *scrapers) serve(r *http.Request, page string, show func(scrape)) scrap
 	this.sent = ss.last
 	s := scrape{at: ss.last, stranger: ss.isStranger(this)}
 	s.moved = ss.note(this, r.Context().Err() == nil)
-	ss.renewNote()
+	ss.renewCheckpoint()
 	if !ss.frozen {
 		ss.received = max(ss.received, ss.slowest())
 	}
@@ -171,8 +171,8 @@ func (ss *scrapers) slowest() moment {
 	return max(all, ss.last-moment(goneAfter))
 }
 
-// renewNote lists the hosts and pages that have lately scraped this process, if they have changed.
-func (ss *scrapers) renewNote() {
+// renewCheckpoint lists the hosts and pages that have lately scraped this process, if they have changed.
+func (ss *scrapers) renewCheckpoint() {
 	var heard [][2]uint64
 	for _, one := range ss.known {
 		if one.sent > lastProcess && ss.awaited(one) {
@@ -180,17 +180,17 @@ func (ss *scrapers) renewNote() {
 		}
 	}
 	slices.SortFunc(heard, func(a, b [2]uint64) int { return slices.Compare(a[:], b[:]) })
-	if ss.notes != nil && !slices.Equal(heard, ss.noted) {
-		note, _ := binary.Append(nil, binary.BigEndian, heard) // Numbers cannot fail.
-		ss.notes.Put(note)
-		ss.noted = heard
+	if ss.checkpoints != nil && !slices.Equal(heard, ss.checkpointed) {
+		checkpoint, _ := binary.Append(nil, binary.BigEndian, heard) // Numbers cannot fail.
+		ss.checkpoints.Put(checkpoint)
+		ss.checkpointed = heard
 	}
 }
 
-// recall waits for those in an earlier process's note, which may be of any age.
-func (ss *scrapers) recall(note []byte) {
+// recall waits for those in an earlier process's checkpoint, which may be of any age.
+func (ss *scrapers) recall(checkpoint []byte) {
 	const size = 16
-	for pair := range slices.Chunk(note[:min(len(note)/size, maxScrapers)*size], size) {
+	for pair := range slices.Chunk(checkpoint[:min(len(checkpoint)/size, maxScrapers)*size], size) {
 		page, host := binary.BigEndian.Uint64(pair), binary.BigEndian.Uint64(pair[size/2:])
 		ss.known = append(ss.known, scraper{page: page, host: host, closed: closedConnection(), beat: offBeat(never)})
 	}

@@ -89,7 +89,7 @@ func TestAfterACrashTheSlowerPrometheusGetsItsZeroToo(t *testing.T) {
 		_, s, crashed := scrapedBeforeABurst(t, "10.0.0.1", "10.0.0.2")
 		s.status.UptimeSeconds = 20
 		p, totals := resume(t, s, nil, time.Now())
-		totals.Recall(<-crashed.Notes())
+		totals.Recall(<-crashed.Checkpoints())
 		for range 60 {
 			p.gets("10.0.0.1", 0)
 		}
@@ -98,19 +98,19 @@ func TestAfterACrashTheSlowerPrometheusGetsItsZeroToo(t *testing.T) {
 	})
 }
 
-// A stop waits for the end of the notes before it hands over any reading.
-func TestTheNotesEndWithTheStateThoughNobodyScraped(t *testing.T) {
+// A stop waits for the end of the checkpoints before it hands over any reading.
+func TestTheCheckpointsEndWithTheStateThoughNobodyScraped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		_, s, _ := scrapedBeforeABurst(t)
 		_, totals := resume(t, s, nil, time.Now())
-		notes := totals.Notes()
+		checkpoints := totals.Checkpoints()
 		if state := totals.State(); state != nil {
 			t.Fatalf("it has a state of %d bytes", len(state))
 		}
 		select {
-		case <-notes:
+		case <-checkpoints:
 		default:
-			t.Error("the notes have not ended")
+			t.Error("the checkpoints have not ended")
 		}
 	})
 }

@@ -65,7 +65,7 @@ func newTotals(source local.Source, epoch time.Duration) *totals {
 		epoch: epoch, ticker: time.NewTicker(epoch), followed: map[string]*followed{},
 	}
 	ts.headline, ts.scrapers = ts.newTally(), newScrapers(ts.course.started)
-	ts.headline.headline, ts.scrapers.notes = true, local.NewNotes()
+	ts.headline.headline, ts.scrapers.checkpoints = true, local.NewCheckpoints()
 	return ts
 }
 

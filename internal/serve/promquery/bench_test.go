@@ -98,7 +98,7 @@ func (g graphs) measure(b *testing.B) {
 	cpu, _ := g.usage(b)
 	for node := 0; b.Loop(); node++ {
 		b.StopTimer()
-		time.Sleep(2 * time.Second) // For so long, keepers share a result with those who ask the same.
+		time.Sleep(2 * time.Second) // For so long, history replicas share a result with those who ask the same.
 		b.StartTimer()
 		var readers errgroup.Group
 		now := time.Now()

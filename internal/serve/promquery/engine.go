@@ -119,7 +119,7 @@ func (e *Engine) evaluate(ctx context.Context, r request, use func(*promql.Resul
 	return err
 }
 
-// isInMajority reports whether the node is likely to reach the keepers of the settled view.
+// isInMajority reports whether the node is likely to reach the replicas of the settled view.
 func (e *Engine) isInMajority() bool {
 	a := e.view.Headline(query.Query{})
 	return a.Total != nil && total.Majority(a.Total.Counted, a.Expected)

@@ -21,9 +21,9 @@ import (
 	"peerstat/lab/scenario"
 )
 
-// feedStripes writes too many series for a headline, of which a few are far busier than the rest.
+// feedSeriesShards writes too many series for a headline, of which a few are far busier than the rest.
 // A write whose reply is lost may be in any epoch from its own on, until the node's pause has surely ended.
-func feedStripes(ctx context.Context, f *fleet.Fleet, node int, confirmed, unsure *ledger) {
+func feedSeriesShards(ctx context.Context, f *fleet.Fleet, node int, confirmed, unsure *ledger) {
 	for rng := rand.New(rand.NewPCG(1, uint64(node))); ctx.Err() == nil; time.Sleep(epoch / 3) {
 		writes, sum := make([]api.Readings, 600), uint64(0)
 		for i := range writes {
@@ -82,7 +82,7 @@ func TestThroughFaultsAnIncreaseIsNeverTooHighAndIsShortOnlyIfItWarns(t *testing
 	var clients sync.WaitGroup
 	var record [nodes][]increase
 	for node := range nodes {
-		clients.Go(func() { feedStripes(ctx, f, node, confirmed, unsure) })
+		clients.Go(func() { feedSeriesShards(ctx, f, node, confirmed, unsure) })
 		clients.Go(func() {
 			for rng := rand.New(rand.NewPCG(2, uint64(node))); ctx.Err() == nil; time.Sleep(epoch / 2) {
 				if got, answered := askIncrease(f.URL(node), rng); answered {

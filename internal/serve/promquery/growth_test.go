@@ -64,7 +64,7 @@ func TestAQuietCounterHasARateOfZeroForFiveMinutes(t *testing.T) {
 	if v, notes, err := NewLive(s.view).Instant(t.Context(), query, now); err != nil || len(v) != 1 || v[0].F != 0 || len(notes) > 0 {
 		t.Errorf("from live answers it is %v, with %v and %v", v, notes, err)
 	}
-	s.keepersGone, s.holdersGone = true, span{0, ago(3 * time.Minute)}
+	s.historyGone, s.replicasGone = true, span{0, ago(3 * time.Minute)}
 	if v, notes, err := NewLive(s.view).Instant(t.Context(), query, now); err != nil || !Unfetched(notes) {
 		t.Errorf("with its last write out of reach it is %v, with %v and %v", v, notes, err)
 	}

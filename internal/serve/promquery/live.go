@@ -122,9 +122,9 @@ func (q *querier) planLive(needed span) (minutes []*minute) {
 	return minutes
 }
 
-// isCostly reports whether the minute's series fill several stripes, so that each epoch takes long to add up.
+// isCostly reports whether the minute's series fill several series shards, so that each epoch takes long to add up.
 func (m *minute) isCostly() bool {
-	return slices.ContainsFunc(m.answers, func(a agent.Answer) bool { return a.Total != nil && a.Total.Stripes > 1 })
+	return slices.ContainsFunc(m.answers, func(a agent.Answer) bool { return a.Total != nil && a.Total.SeriesShards > 1 })
 }
 
 // isInLongGraphs reports whether it is wanted only for graphs that begin before an epoch, and so have earlier points by the minute.

@@ -83,8 +83,8 @@ type place struct {
 func (e *Engine) newQuerier(live bool) *querier {
 	latest := e.view.Headline(query.Query{})
 	newest := latest.Epoch
-	// An early answer that lacks nodes would be a dip, and its stripes a wait.
-	if t := latest.Total; t == nil || latest.Age < latest.Length/2 && (t.Counted < latest.Expected || t.Stripes > 0) &&
+	// An early answer that lacks nodes would be a dip, and its series shards a wait.
+	if t := latest.Total; t == nil || latest.Age < latest.Length/2 && (t.Counted < latest.Expected || t.SeriesShards > 0) &&
 		e.view.Headline(query.Query{Epoch: new(newest - 1)}).Total != nil {
 		newest--
 	}

@@ -37,7 +37,7 @@ func (q *querier) read(ctx context.Context) error {
 	beyondLive := slices.ContainsFunc(q.selections, func(s *selection) bool {
 		return s.measured.first < q.oldestLive()-freshEpochs && s.measured.epochs() > 0
 	})
-	// The keepers have spoken for the epochs before vouched, so one with no answer is worth only a warning.
+	// The history replicas have spoken for the epochs before vouched, so one with no answer is worth only a warning.
 	// While any node is away, this one may seem to lack even those before the fleet began.
 	var vouched int64
 	switch {

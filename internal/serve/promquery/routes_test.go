@@ -122,7 +122,7 @@ func FuzzAnyQueryGetsAResultOrAReason(f *testing.F) {
 			}
 			return append(steady(epoch, region), routes(epoch, region)...)
 		})
-		s.cut, s.holdersGone = span{ago(90 * time.Second), ago(time.Minute)}, span{newest - 1, newest - 1}
+		s.cut, s.replicasGone = span{ago(90 * time.Second), ago(time.Minute)}, span{newest - 1, newest - 1}
 		for _, route := range []string{"query", "query_range"} {
 			r := s.get(route, "query", query, "time", stamp(now), "start", stamp(now.Add(-4*time.Minute)), "end", stamp(now.Add(time.Minute)), "step", fmt.Sprint(step))
 			if r.Code != http.StatusOK && (r.Error == "" || strings.Contains(r.Error, "unexpected error")) { // That is what the engine makes of a panic.

@@ -43,7 +43,7 @@ func TestASafeQueryGivesTheWholeResultOr503(t *testing.T) {
 		"another region in that cut":     {query: `sum(rate(peerstat_fleet_total{metric="requests",region="fra"}[2m]))`, fault: smallCut},
 		"the fleet in that cut":          {query: rate, fault: smallCut},
 		"a cut before the range":         {query: rate, fault: func(s *script) { s.cut, s.owes = earlier, true }},
-		"no keepers":                     {query: rate, fault: func(s *script) { s.keepersGone = true }, refusal: "settled view is out of reach"},
+		"no history replicas":            {query: rate, fault: func(s *script) { s.historyGone = true }, refusal: "settled view is out of reach"},
 		"a dead feeder":                  {query: rate, fault: unfed(lately, "sin"), refusal: "comes whole from 1 of 2"},
 		"a dead feeder that is allowed":  {query: rate, minCoverage: "0.5", fault: unfed(lately, "sin")},
 		"no feeders":                     {query: rate, fault: unfed(lately, ""), refusal: "comes whole from 0 of 2"},

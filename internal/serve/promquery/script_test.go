@@ -53,9 +53,9 @@ type script struct {
 	// cut are the epochs whose live answers lack sin. The settled view has it, unless it still owes them.
 	cut  span
 	owes bool
-	// keepersGone and holdersGone make reads fail. Those of single epochs do so only by region.
-	keepersGone bool
-	holdersGone span
+	// historyGone and replicasGone make reads fail. Those of single epochs do so only by region.
+	historyGone  bool
+	replicasGone span
 	// behind are the epochs whose nodes the settled view counts, and whose figures it is still owed.
 	behind span
 	// away are the epochs for which a node that is no longer expected may have writes.
@@ -153,13 +153,13 @@ func (s *script) Read(_ context.Context, ask agent.Ask) (r agent.Result, _ error
 	s.asks = append(s.asks, ask)
 	s.mu.Unlock()
 	switch {
-	case ask.Step == 0 && s.holdersGone.overlaps(span{*ask.Epoch, *ask.Epoch}):
-		return r, errors.New("its holders are cut off")
+	case ask.Step == 0 && s.replicasGone.overlaps(span{*ask.Epoch, *ask.Epoch}):
+		return r, errors.New("its replicas are cut off")
 	case ask.Step == 0:
 		r = s.figures(*ask.Epoch, false)
 		r.Figures.Selected = ask.Metrics
 		return r, nil
-	case s.keepersGone:
+	case s.historyGone:
 		return r, settle.ErrUnreached
 	}
 	for from := ask.End - ask.Window; from < ask.End; from += ask.Step {

@@ -14,7 +14,7 @@ import (
 
 const (
 	hour = 60
-	// Runs of up to maxRun rows are read runsAtOnce, so that keepers add up some while others are on their way.
+	// Runs of up to maxRun rows are read runsAtOnce, so that history replicas add up some while others are on their way.
 	maxRun, runsAtOnce = 128, 3
 )
 
@@ -79,7 +79,7 @@ func (q *querier) planSettled(needed span) (runs []run) {
 	return runs
 }
 
-// widest returns how many minutes from one on the keepers may add up without changing any sample. Those that have live answers stay apart, to be compared with them.
+// widest returns how many minutes from one on the history replicas may add up without changing any sample. Those that have live answers stay apart, to be compared with them.
 func (q *querier) widest(from int64) int64 {
 	for _, step := range []int64{hour, 30, 20, 15, 10, 5, 2} {
 		in := q.minutes(from, from+step)

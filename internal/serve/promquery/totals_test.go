@@ -93,7 +93,7 @@ func TestAnIncreaseIsWhatWasWrittenInItsEpochs(t *testing.T) {
 	s.asks = nil
 	check(now.Add(-4*time.Hour).Truncate(time.Minute), 10*time.Minute, 15*time.Minute)
 	if !slices.ContainsFunc(s.asks, func(ask agent.Ask) bool { return ask.Step == 5*time.Minute }) {
-		t.Errorf("the keepers were not asked to add minutes up: %+v", s.asks)
+		t.Errorf("the history replicas were not asked to add minutes up: %+v", s.asks)
 	}
 }
 
@@ -225,7 +225,7 @@ func TestFoldingIsFlaggedWhereItMatters(t *testing.T) {
 
 func TestWithoutTheSettledViewAQueryHasOnlyTheLastHour(t *testing.T) {
 	s := newScript(t, steady)
-	s.keepersGone = true
+	s.historyGone = true
 	s.want(now, `sum(rate(`+counter+`[30m]))`, `3`, unsettled)
 	if r := s.get("query", "query", `rate(`+counter+`[2h])`, "time", stamp(now)); r.Code != http.StatusServiceUnavailable {
 		t.Errorf("a longer range gives %+v", r)
@@ -247,7 +247,7 @@ func TestOnlyALiveEngineAddsLateGrowth(t *testing.T) {
 
 func TestALiveEngineSaysWhatItCannotFetch(t *testing.T) {
 	s := newScript(t, steady)
-	s.keepersGone, s.cut, s.holdersGone = true, span{ago(time.Minute), newest}, span{0, ago(time.Minute) - 1}
+	s.historyGone, s.cut, s.replicasGone = true, span{ago(time.Minute), newest}, span{0, ago(time.Minute) - 1}
 	e := NewLive(s.view)
 	const query = `sum(increase(peerstat_fleet_total{region=~".+"}[%s]))`
 	for width, lacks := range map[string]bool{"1m": false, "2m": true} {
@@ -272,18 +272,18 @@ func TestARuleReadsTheSettledViewWhereOldEpochsAreNoLongerHeld(t *testing.T) {
 	const query = `sum by (region) (increase(peerstat_fleet_total{region="fra"}[5m]))`
 	want, _, err := NewLive(s.view).Instant(t.Context(), query, now)
 	testtool.Must(t, err)
-	s.holdersGone = span{0, ago(150 * time.Second)}
+	s.replicasGone = span{0, ago(150 * time.Second)}
 	if v, notes, err := NewLive(s.view).Instant(t.Context(), query, now); err != nil || len(v) != 1 || math.Abs(v[0].F-want[0].F) > 1e-6 || Short(notes) {
 		t.Errorf("it gives %v, %v and %v, want %v", v, notes, err, want)
 	}
 	if v, notes, err := NewLive(s.view).Instant(t.Context(), query, now.Add(-3*time.Minute)); err != nil || len(v) != 1 || math.Abs(v[0].F-want[0].F) > 1e-6 {
 		t.Errorf("with none of its epochs held it gives %v, %v and %v, want %v", v, notes, err, want)
 	}
-	s.holdersGone, s.behind = span{0, ago(40 * time.Second)}, span{ago(90 * time.Second), newest}
+	s.replicasGone, s.behind = span{0, ago(40 * time.Second)}, span{ago(90 * time.Second), newest}
 	if v, notes, err := NewLive(s.view).Instant(t.Context(), query, now); err != nil || !Unfetched(notes) {
 		t.Errorf("with rows that are behind it gives %v, %v and %v", v, notes, err)
 	}
-	s.keepersGone = true
+	s.historyGone = true
 	if v, notes, err := NewLive(s.view).Instant(t.Context(), query, now); err != nil || !Unfetched(notes) {
 		t.Errorf("with neither view it gives %v, %v and %v", v, notes, err)
 	}
@@ -301,9 +301,9 @@ func TestTheTimeBeforeTheFleetBeganIsEmptyThoughTheNodeLacksIt(t *testing.T) {
 	s.lacks = []api.Epochs{{FirstEpoch: ago(time.Hour), LastEpoch: began - 1}}
 	before, query := now.Add(-10*time.Minute), `sum(increase(`+counter+`[1m])) or vector(-1)`
 	s.want(before, query, `-1`, missing, unfetched)
-	s.keepersGone = true
+	s.historyGone = true
 	if r := s.get("query", "query", query, "time", stamp(before)); r.Code != http.StatusServiceUnavailable {
-		t.Errorf("without the keepers it gives %+v", r)
+		t.Errorf("without the history replicas it gives %+v", r)
 	}
 }
 

@@ -159,14 +159,14 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 	return out, b.cost, nil
 }
 
-// fewestCounted returns the fewest nodes that the headline or any of the stripes counts.
+// fewestCounted returns the fewest nodes that the headline or any of the series shards counts.
 func fewestCounted(figures series.Figures) int {
 	return slices.MinFunc(figures.Summaries, func(a, b *summary.Summary) int { return a.Counted - b.Counted }).Counted
 }
 
-// labelledCounted returns the fewest nodes of any stripe that covers others than the headline, or 0 if none does.
+// labelledCounted returns the fewest nodes of any series shard that covers others than the headline, or 0 if none does.
 func labelledCounted(figures series.Figures, window *node.Window) (fewest int) {
-	whom, differ := figures.Summaries[0], window != nil && window.StripesDiffer
+	whom, differ := figures.Summaries[0], window != nil && window.SeriesShardsDiffer
 	for _, s := range figures.Summaries[1:] {
 		if differ || s.Counted != whom.Counted || window == nil && s.Fingerprint != whom.Fingerprint {
 			fewest = min(cmp.Or(fewest, s.Counted), s.Counted)

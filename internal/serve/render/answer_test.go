@@ -56,36 +56,36 @@ func TestAWindowCountsTheNodesOfItsLowestEpoch(t *testing.T) {
 	}
 }
 
-func TestAnAnswerSaysThatAStripeLeftNodesOutEvenIfItHasNoMetric(t *testing.T) {
-	for stripes, want := range map[[2]int]int{{12, 12}: 0, {12, 11}: 11, {9, 11}: 9, {13, 12}: 13} {
+func TestAnAnswerSaysThatASeriesShardLeftNodesOutEvenIfItHasNoMetric(t *testing.T) {
+	for shards, want := range map[[2]int]int{{12, 12}: 0, {12, 11}: 11, {9, 11}: 9, {13, 12}: 13} {
 		r := readingOf(fleetOf(t, 1, 12))
-		r.Figures.Summaries = append(r.Figures.Summaries, fleetOf(t, 1, stripes[0]), fleetOf(t, 1, stripes[1]))
+		r.Figures.Summaries = append(r.Figures.Summaries, fleetOf(t, 1, shards[0]), fleetOf(t, 1, shards[1]))
 		if a, _, err := build(t.Context(), r, query.Query{}); err != nil || a.Counted != 12 || a.LabelledCounted != want {
-			t.Errorf("stripes of %v nodes give %+v and %v", stripes, a, err)
+			t.Errorf("series shards of %v nodes give %+v and %v", shards, a, err)
 		}
 	}
 }
 
-func TestAWindowSaysThatAStripeCountedOtherNodesThoughNoFewer(t *testing.T) {
-	for stripes := range 2 {
+func TestAWindowSaysThatASeriesShardCountedOtherNodesThoughNoFewer(t *testing.T) {
+	for shards := range 2 {
 		for differ, want := range map[bool]int{false: 0, true: 12} {
 			r := readingOf(fleetOf(t, 1, 12))
-			r.Figures.Summaries = slices.Repeat(r.Figures.Summaries, 1+stripes)
-			r.Window = &node.Window{Epochs: 1, Counted: 12, Expected: 12, StripesDiffer: differ}
+			r.Figures.Summaries = slices.Repeat(r.Figures.Summaries, 1+shards)
+			r.Window = &node.Window{Epochs: 1, Counted: 12, Expected: 12, SeriesShardsDiffer: differ}
 			if a, _, err := build(t.Context(), r, query.Query{}); err != nil || a.LabelledCounted != want {
-				t.Errorf("%d stripes that differ (%v) give %+v and %v", stripes, differ, a, err)
+				t.Errorf("%d series shards that differ (%v) give %+v and %v", shards, differ, a, err)
 			}
 		}
 	}
 }
 
 func TestAReplyIsPartialIfALabelledMetricCoversUnderNineTenths(t *testing.T) {
-	for stripe, want := range map[int]api.AnswerStatus{10: api.Converged, 9: api.Converged, 8: api.Partial, 6: api.Partial} {
+	for shard, want := range map[int]api.AnswerStatus{10: api.Converged, 9: api.Converged, 8: api.Partial, 6: api.Partial} {
 		r := readingOf(fleetOf(t, 1, 10))
 		r.Status, r.Expected = node.Converged, 10
-		r.Figures.Summaries = append(r.Figures.Summaries, fleetOf(t, 1, 10), fleetOf(t, 1, stripe))
-		if a, _, err := build(t.Context(), r, query.Query{}); err != nil || a.Status != want || a.Covered() != stripe {
-			t.Errorf("a stripe of %d nodes gives %+v and %v", stripe, a, err)
+		r.Figures.Summaries = append(r.Figures.Summaries, fleetOf(t, 1, 10), fleetOf(t, 1, shard))
+		if a, _, err := build(t.Context(), r, query.Query{}); err != nil || a.Status != want || a.Covered() != shard {
+			t.Errorf("a series shard of %d nodes gives %+v and %v", shard, a, err)
 		}
 	}
 }
@@ -98,13 +98,13 @@ func TestASafeReadIsRefusedWhatMayBeShort(t *testing.T) {
 	}{
 		"whole":                      {"", "", func(*reading) {}},
 		"partial":                    {"", "covers 10 of the 12", func(r *reading) { r.Status, r.Expected = node.Partial, 12 }},
-		"a short stripe":             {"", "covers 8 of the 10", func(r *reading) { r.Figures.Summaries = append(r.Figures.Summaries, fleetOf(t, 1, 8)) }},
+		"a short series shard":       {"", "covers 8 of the 10", func(r *reading) { r.Figures.Summaries = append(r.Figures.Summaries, fleetOf(t, 1, 8)) }},
 		"a metric that nobody has":   {"&metric=errors", "comes whole from 0 of 10", func(*reading) {}},
 		"that, with no coverage due": {"&metric=errors&min_coverage=0", "", func(*reading) {}},
 		"a window":                   {"", "", func(r *reading) { r.Window = &node.Window{Epochs: 1, Counted: 10, Expected: 10} }},
 		"a missing epoch":            {"", "lacks 1 of its 2", func(r *reading) { r.Window = &node.Window{Epochs: 2, MissingEpochs: 1, Counted: 10, Expected: 10} }},
-		"unsettled": {"", "no keeper", func(r *reading) {
-			r.Window = &node.Window{Epochs: 1, Counted: 10, Expected: 10, Unsettled: "no keeper"}
+		"unsettled": {"", "no replica", func(r *reading) {
+			r.Window = &node.Window{Epochs: 1, Counted: 10, Expected: 10, Unsettled: "no replica"}
 		}},
 	} {
 		r := readingOf(fleetOf(t, 1, 10, requests))

@@ -39,7 +39,7 @@ func costFor(q query.Query, cost int) int {
 // gatherCost assumes the worst of them. A breakdown that would have to queue on that assumption is measured instead.
 func (v *View) costOfRead(ctx context.Context, a agent.Answer, q query.Query) int {
 	cost := gatherCost(a, q)
-	if !q.ByRegion || a.Total.Stripes == 0 || int(v.wanted.Load())+cost <= gatherBytes {
+	if !q.ByRegion || a.Total.SeriesShards == 0 || int(v.wanted.Load())+cost <= gatherBytes {
 		return cost
 	}
 	ctx, cancel := context.WithTimeout(ctx, queueLimit)
@@ -77,17 +77,17 @@ func breakdownCost(fleet agent.Result) int {
 // gatherCost estimates the bytes that reading q's figures takes, beyond those that readers share.
 func gatherCost(a agent.Answer, q query.Query) int {
 	const (
-		stripeBytes  = decodedFactor * series.StripeBytes
+		shardBytes   = decodedFactor * series.ShardBytes
 		sharedEpochs = 3
 	)
 	if !q.ByRegion && q.Window == 0 && a.Age < sharedEpochs*a.Length {
 		return 0
 	}
-	striped := a.Total.Stripes * stripeBytes
+	sharded := a.Total.SeriesShards * shardBytes
 	if len(q.Metrics) > 0 {
-		striped = min(striped, len(q.Candidates())*stripeBytes/3) // holders send only the metrics named
+		sharded = min(sharded, len(q.Candidates())*shardBytes/3) // replicas send only the metrics named
 	}
-	cost := decodedFactor*len(a.Total.Bytes()) + striped
+	cost := decodedFactor*len(a.Total.Bytes()) + sharded
 	if q.ByRegion {
 		cost *= 1 + len(a.Total.Regions()) + a.Total.Others.Regions
 	}

@@ -23,9 +23,9 @@ type key struct {
 	final    bool
 	own      bool
 	window   windowKey
-	// stripes is a chain of the further summaries' identities, which keeps none of them alive.
-	stripes any
-	query   string
+	// seriesShards is a chain of the further summaries' identities, which keeps none of them alive.
+	seriesShards any
+	query        string
 }
 
 // windowKey is a node.Window but for its lowest shares, which follow from the summaries.
@@ -54,7 +54,7 @@ func keyOf(r reading, q query.Query) key {
 		summaries = summaries[1:] // the digest stands for the headline
 	}
 	for _, s := range summaries {
-		k.stripes = link{weak.Make(s), k.stripes}
+		k.seriesShards = link{weak.Make(s), k.seriesShards}
 	}
 	return k
 }

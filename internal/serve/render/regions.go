@@ -111,8 +111,8 @@ func passes(regions match.Set, name string) bool {
 	return regions.Matches(func(string) string { return name })
 }
 
-// headOf returns whom a region counts in one of the fleet's summaries. It has no summary for a stripe that counts none of its nodes,
-// nor for a slice of a window in which it has no metric.
+// headOf returns whom a region counts in one of the fleet's summaries. It has no summary for a series shard that counts none of its nodes,
+// nor for a metric shard of a window in which it has no metric.
 func headOf(region, fleet series.Figures, i int) summary.Head {
 	switch {
 	case len(region.Summaries) == len(fleet.Summaries):

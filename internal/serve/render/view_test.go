@@ -51,18 +51,18 @@ func TestAReadsWaitsEndTogether(t *testing.T) {
 	})
 }
 
-// lostHolders is a source that has an answer, and cannot fetch its labelled metrics.
-type lostHolders struct{ *agent.Agent }
+// lostReplicas is a source that has an answer, and cannot fetch its labelled metrics.
+type lostReplicas struct{ *agent.Agent }
 
-func (lostHolders) Read(_ context.Context, ask agent.Ask) (r agent.Result, _ error) {
-	r.Epoch, r.Final, r.Reason = *ask.Epoch, true, "its holders are cut off"
+func (lostReplicas) Read(_ context.Context, ask agent.Ask) (r agent.Result, _ error) {
+	r.Epoch, r.Final, r.Reason = *ask.Epoch, true, "its replicas are cut off"
 	return r, nil
 }
 
 func TestAFailedFetchIsNoFinalAnswer(t *testing.T) {
 	a, epoch := withAFinalEpoch(t)
 	v := NewView(a)
-	v.agent = lostHolders{a}
+	v.agent = lostReplicas{a}
 	page, err := v.Read(t.Context(), query.Query{Epoch: &epoch})
 	testtool.Must(t, err)
 	defer page.Release()

@@ -13,15 +13,15 @@ import (
 )
 
 func TestMetricsFromNoNodeHaveNoFigures(t *testing.T) {
-	for _, stripes := range [][]int{{0}, {9, 0}, {0, 8}} {
+	for _, shards := range [][]int{{0}, {9, 0}, {0, 8}} {
 		r := readingOf(fleetOf(t, 1, 9, &summary.Batch{Counters: map[string]uint64{"plain": 1}}))
 		r.Status, r.Expected = node.Converged, 9
-		for _, nodes := range stripes {
+		for _, nodes := range shards {
 			r.Figures.Summaries = append(r.Figures.Summaries, fleetOf(t, 1, nodes))
 		}
 		a, _, err := build(t.Context(), r, query.Query{})
 		if err != nil || a.Status != api.NotConverged || a.Reason == "" || a.Counted != 0 || a.Counters != nil {
-			t.Errorf("stripes of %v nodes give %+v and %v", stripes, a, err)
+			t.Errorf("series shards of %v nodes give %+v and %v", shards, a, err)
 		}
 	}
 }

@@ -108,7 +108,7 @@ func (p *process) read(ctx context.Context) {
 }
 
 // query asks about an epoch. If the reply is a window whose labelled metrics cover other nodes than it counts, it then asks for each of
-// the window's epochs. Only this process can say whom its stripes counted: after an overload, its peers may have ended on other totals.
+// the window's epochs. Only this process can say whom its series shards counted: after an overload, its peers may have ended on other totals.
 func (p *process) query(ctx context.Context, epoch int64, query string) {
 	var reply struct {
 		LabelledCounted int `json:"labelled_counted"`

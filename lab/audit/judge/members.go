@@ -187,7 +187,7 @@ func (j *judge) rollOf(a *answer) (roll map[int]uint64, counted int, fingerprint
 		roll = j.solve(b)
 	case !j.LabelledRoll && a.query.selects(record.RollName(0)):
 		for node := 0; node < j.size; node += record.SlotsPerRoll {
-			// A block with a set of its own comes from a stripe, which means that the answer's own nodes wrote none of it.
+			// A block with a set of its own comes from a series shard, which means that the answer's own nodes wrote none of it.
 			if m := b.Counters[record.RollName(node)]; m != nil && m.Fingerprint == "" {
 				roll[node/record.SlotsPerRoll] = m.Sum.whole().Uint64()
 			}

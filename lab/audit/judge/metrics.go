@@ -91,7 +91,7 @@ type claim struct {
 	unnamed, expected int
 }
 
-// compareOnce tests a metric of the stream of every series. Each revision of any stripe repeats the other stripes' metrics,
+// compareOnce tests a metric of the stream of every series. Each revision of any series shard repeats the other shards' metrics,
 // and recomputing those would be most of the judge's work.
 func (j *judge) compareOnce(a *answer, name string, m *metric, c *cover) {
 	figures, _ := json.Marshal(m) // it was parsed from JSON
@@ -128,7 +128,7 @@ func (j *judge) compareOver(a *answer, b *body, covers []*cover, wanted func(nam
 		switch {
 		case want.unknown:
 			a.histogramInDoubt = true
-		case got == nil && want.series[record.Labels{}] == nil && j.stripeMayLack(a, covers, b.Name, name):
+		case got == nil && want.series[record.Labels{}] == nil && j.seriesShardMayLack(a, covers, b.Name, name):
 			a.partly = true
 		case got == nil:
 			a.test(ExactlyOnce, !slices.ContainsFunc(slices.Collect(maps.Keys(want.series)), a.query.matches), "lacks %s", c.name)
@@ -141,9 +141,9 @@ func (j *judge) compareOver(a *answer, b *body, covers []*cover, wanted func(nam
 	}
 }
 
-// stripeMayLack reports whether a stripe of labelled_counted nodes could be without every node that wrote the series asked for.
+// seriesShardMayLack reports whether a series shard of labelled_counted nodes could be without every node that wrote the series asked for.
 // A window states that number only if it is below its counted, which may be another epoch's.
-func (j *judge) stripeMayLack(a *answer, covers []*cover, region, name string) bool {
+func (j *judge) seriesShardMayLack(a *answer, covers []*cover, region, name string) bool {
 	fewest := a.body.LabelledCounted
 	if fewest == nil && a.body.Window != nil {
 		fewest = &a.body.Counted

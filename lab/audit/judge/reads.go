@@ -35,7 +35,7 @@ func (j *judge) omittedByAny(a *answer, owed []*process) string {
 		}
 	}
 	if fewest := a.body.LabelledCounted; fewest != nil && *fewest < len(owed) {
-		return j.omitted(nil, *fewest, owed) + " from a stripe"
+		return j.omitted(nil, *fewest, owed) + " from a series shard"
 	}
 	return j.omitted(a.cover, a.body.Counted, owed)
 }
@@ -46,7 +46,7 @@ func (j *judge) checkReads(epoch int64, side, prompt []*process, row *epochRow) 
 	for _, p := range side {
 		for _, s := range p.answers[epoch] {
 			isItemized := s.Kind == record.Itemized && s.body.hasFigures()                               // A window is judged by these, so they may omit nobody either.
-			if s.Kind != record.Queried && !isItemized || !j.owedFigures(p, epoch) || s.query.byRegion { // a breakdown may die with its holders
+			if s.Kind != record.Queried && !isItemized || !j.owedFigures(p, epoch) || s.query.byRegion { // a breakdown may die with its replicas
 				continue
 			}
 			j.testAnswer(Available, s.body.hasFigures(), p, s, "%s", s.body.Reason)

@@ -16,7 +16,7 @@ const (
 	mostGroups = 5
 )
 
-// A large fleet's roll travels in a stripe, which seldom covers exactly the headline's nodes while some crash.
+// A large fleet's roll travels in a series shard, which seldom covers exactly the headline's nodes while some crash.
 // So the headline has the tokens summed in a few batches, and a search finds the writes that add up to each.
 
 // piece is writes of one node that a total holds all or none of. Sums of tokens wrap at 2^64.

@@ -6,13 +6,13 @@ import (
 	"peerstat/lab/audit/record"
 )
 
-// A stop takes longer than ordinaryStop only while some of its data has no taker.
+// A stop takes longer than ordinaryStop only while some of its data has no hand-over target.
 const ordinaryStop = 3 * record.Second
 
 // hasLeft reports whether the process left the fleet before an epoch.
 func (j *judge) hasLeft(p *process, epoch int64) bool { return p.left && p.signalled < j.Opens(epoch) }
 
-// stopMayTake returns how long the process may outlive its signal. When the whole fleet stops, its data has no taker until a successor has joined.
+// stopMayTake returns how long the process may outlive its signal. When the whole fleet stops, its data has no hand-over target until a successor has joined.
 func (j *judge) stopMayTake(p *process) micros {
 	stays := func(other *process) bool {
 		return other.started < p.signalled-ordinaryStop && other.signalled > p.signalled+ordinaryStop

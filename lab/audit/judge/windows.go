@@ -92,7 +92,7 @@ func (j *judge) withRefills(a *answer, finals []*answer, lacking []int64) []*ans
 	return nil
 }
 
-// checkWindowStatus tests that a window is partial exactly if an epoch is missing or partial, or had under 90% in a stripe that was asked for.
+// checkWindowStatus tests that a window is partial exactly if an epoch is missing or partial, or had under 90% in a series shard that was asked for.
 func (j *judge) checkWindowStatus(a *answer, finals []*answer) {
 	b := &a.body
 	converged := b.Status == "converged"
@@ -107,9 +107,9 @@ func (j *judge) checkWindowStatus(a *answer, finals []*answer) {
 		a.test(Windows, !converged, "is converged, though an epoch is missing or partial")
 		return
 	}
-	if apart { // the window does not say in which epoch its stripe was shortest
+	if apart { // the window does not say in which epoch its series shard was shortest
 		a.test(LabelledStatus, converged && enough(fewest, leastExpected) || !converged && !enough(fewest, mostExpected),
-			"is %s, with %d of %d to %d in its shortest stripe", b.Status, fewest, leastExpected, mostExpected)
+			"is %s, with %d of %d to %d in its shortest series shard", b.Status, fewest, leastExpected, mostExpected)
 	} else {
 		a.test(Windows, converged, "is partial, though every epoch is converged")
 	}
@@ -194,7 +194,7 @@ func (j *judge) endedOn(p *process, epoch int64) (final *answer, known bool) {
 }
 
 // endedCover is whom a metric of a window covered in one of its final answers. A window that states no labelled_counted says that
-// this is whom the answer counts. Otherwise only the epoch's own series tell, and not even those for a metric that its stripe lacks.
+// this is whom the answer counts. Otherwise only the epoch's own series tell, and not even those for a metric that its series shard lacks.
 func (j *judge) endedCover(window, final *answer, name string) *cover {
 	if name == "" || final.query.selects(name) || window.body.LabelledCounted == nil {
 		return final.cover
@@ -224,7 +224,7 @@ func itemized(window, final *answer) *answer {
 	return nil
 }
 
-// checkItemized tests that a window is the sum of the epochs that its asker gave one by one. That needs no roll of their stripes.
+// checkItemized tests that a window is the sum of the epochs that its asker gave one by one. That needs no roll of their series shards.
 func checkItemized(window *answer, finals []*answer) {
 	var epochs []*answer
 	for _, final := range finals {
@@ -246,7 +246,7 @@ func checkItemized(window *answer, finals []*answer) {
 
 // followed is a final answer with every series, as the process ended on it, or else as all other readers did. It is nil if they differ.
 // Only connected nodes are promised the same series, so a reader speaks for a process only if both were.
-// A reader that stopped before the deadline shows nothing, since the stripes may have been added up again since.
+// A reader that stopped before the deadline shows nothing, since the series shards may have been added up again since.
 func (j *judge) followed(p *process, final *answer) (agreed *answer) {
 	standings := j.standingsIn(final.body.Epoch)
 	for _, reader := range append([]*process{p}, j.readers...) {

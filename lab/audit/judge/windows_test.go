@@ -35,11 +35,11 @@ func parsed(t *testing.T, query, format string, args ...any) *answer {
 	return a
 }
 
-// In an overload two nodes may end on the same headline, and on stripes of different nodes.
-func TestOnlyAWindowsOwnNodeSaysWhomItsStripesCountedInAnOverload(t *testing.T) {
+// In an overload two nodes may end on the same headline, and on series shards of different nodes.
+func TestOnlyAWindowsOwnNodeSaysWhomItsSeriesShardsCountedInAnOverload(t *testing.T) {
 	headline, readers, askers := &cover{digest: 1}, &cover{digest: 2}, &cover{digest: 3}
-	gave := func(kind record.Kind, stripe string) map[int64][]*sighting {
-		a := parsed(t, "metric=calls", `{"status": "partial", "epoch": 1, "fingerprint": "headline", "counters": {"calls": {"fingerprint": %q}}}`, stripe)
+	gave := func(kind record.Kind, shard string) map[int64][]*sighting {
+		a := parsed(t, "metric=calls", `{"status": "partial", "epoch": 1, "fingerprint": "headline", "counters": {"calls": {"fingerprint": %q}}}`, shard)
 		return map[int64][]*sighting{1: {{&record.Event{Kind: kind}, a}}}
 	}
 	for name, c := range map[string]struct {
@@ -67,7 +67,7 @@ func TestOnlyAWindowsOwnNodeSaysWhomItsStripesCountedInAnOverload(t *testing.T) 
 			asker.answers = gave(record.Itemized, "asker's")
 		}
 		if got := j.endedCover(window, final, "calls"); got != c.want {
-			t.Errorf("%s: the stripe is taken to count %+v, want %+v", name, got, c.want)
+			t.Errorf("%s: the series shard is taken to count %+v, want %+v", name, got, c.want)
 		}
 	}
 }

@@ -38,7 +38,7 @@ const (
 type Lot struct {
 	Plan  *Plan
 	Epoch int64
-	Lane  int // 0 for the headline; stripe i of n is n + i
+	Lane  int // 0 for the headline; series shard i of n is n + i
 }
 
 // Holding returns the nodes that have a role, best first.

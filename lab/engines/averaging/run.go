@@ -158,7 +158,7 @@ func (r *run) appendHeader(msg []byte, id uint32) []byte {
 	return binary.BigEndian.AppendUint32(binary.AppendVarint(msg, r.epoch), id)
 }
 
-// One message in ackEvery asks for an acknowledgement, since a node that gets none is taken to be mute and loses its allowance.
+// One message in ackEvery asks for an acknowledgement, since a node that gets none is taken to be mute and is throttled.
 const ackEvery = 4
 
 // send sends a link's next message.

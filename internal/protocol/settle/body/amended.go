@@ -13,13 +13,13 @@ const maxWrites = 1 << 50
 
 // amendments accounts for the writes that no window waits for, such as dated ones.
 //
-// Covers show that slice 0 has every awaited row, so another slice with the same count has the same rows. No cover speaks for
-// amendments: two slices may have as many of them, and different ones. So checksums of their sources are compared too.
+// Covers show that metric shard 0 has every awaited row, so another shard with the same count has the same rows. No cover speaks for
+// amendments: two shards may have as many of them, and different ones. So checksums of their sources are compared too.
 type amendments struct {
-	// writes is how many there are. Of the slices, only slice 0 has it.
+	// writes is how many there are. Of the metric shards, only shard 0 has it.
 	writes int64
 	// sent and held are checksums of the amendments among the counts of the same names in account.
-	sent, held [settle.Slices]uint32
+	sent, held [settle.MetricShards]uint32
 }
 
 func (a *amendments) add(more amendments) {

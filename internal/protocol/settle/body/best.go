@@ -11,7 +11,7 @@ import (
 	"peerstat/internal/protocol/settle"
 )
 
-// Best chooses among a history shelf's rows of one period. Given labels, it may leave out the others.
+// Best chooses among a top shard's rows of one period. Given labels, it may leave out the others.
 func (f Figures) Best(rows []settle.Row, metrics []string, labels ...string) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
 	return encode(f.best(rows, metrics, labels))
@@ -74,7 +74,7 @@ func larger(first, last int64, kept, since *Body) (*Body, error) {
 		return nil, err
 	}
 	if cmp.Or(cmp.Compare(since.own.total(), best.own.total()), cmp.Compare(best.own.owed, since.own.owed)) > 0 {
-		best.own = since.own // Every slice must choose alike, or their accounts would never match.
+		best.own = since.own // Every metric shard must choose alike, or their accounts would never match.
 	}
 	best.window, best.groups, best.cutting = w, best.groups|since.groups, max(best.cutting, since.cutting)
 	return best, nil
@@ -125,7 +125,7 @@ func (f Figures) liveEpoch(rows []settle.Row, wanted selection, sides *summary.S
 	}
 	sides.Note(periods...)
 	best := new(Body)
-	// Sides may have split their series into different numbers of stripes, which have the same metrics.
+	// Sides may have split their series into different numbers of series shards, which have the same metrics.
 	var splits [8]account
 	for lane, b := range lanes {
 		splits[bits.Len8(uint8(lane))%8].add(b.live)
@@ -136,7 +136,7 @@ func (f Figures) liveEpoch(rows []settle.Row, wanted selection, sides *summary.S
 	leader := periods[0]
 	if headline := lanes[engine.Headline]; headline != nil {
 		leader, best.live.sent = headline.period, headline.sentWith(lanes)
-	} else if rows[0].Slice == 0 { // Nothing says which stripes there were.
+	} else if rows[0].MetricShard == 0 { // Nothing says which series shards there were.
 		for i := range best.live.sent {
 			best.live.sent[i] = best.live.held[i] + leader.NodeEpochs()
 		}
@@ -148,13 +148,13 @@ func (f Figures) liveEpoch(rows []settle.Row, wanted selection, sides *summary.S
 	return best
 }
 
-// sentWith returns what each slice holds if a headline and all its stripes count the same nodes. A stripe that is not here may have anything.
-func (b *Body) sentWith(lanes map[engine.Lane]*Body) [settle.Slices]int64 {
+// sentWith returns what each metric shard holds if a headline and all its series shards count the same nodes. A series shard that is not here may have anything.
+func (b *Body) sentWith(lanes map[engine.Lane]*Body) [settle.MetricShards]int64 {
 	sent := b.live.sent
-	for stripe := range b.stripes {
-		known := lanes[engine.Stripe(stripe, b.stripes)]
+	for seriesShard := range b.seriesShards {
+		known := lanes[engine.SeriesShard(seriesShard, b.seriesShards)]
 		for i := range sent {
-			if shared := min(b.stripes, settle.Slices); i%shared == stripe%shared && (known == nil || known.live.sent[i] > 0) {
+			if shared := min(b.seriesShards, settle.MetricShards); i%shared == seriesShard%shared && (known == nil || known.live.sent[i] > 0) {
 				sent[i] += b.period.NodeEpochs()
 			}
 		}

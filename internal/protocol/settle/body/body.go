@@ -3,8 +3,8 @@
 // On the way up the tree a body is a summary.Period, which adds across nodes. Where the tree meets the live answers it
 // becomes a summary.Window, which adds across time.
 //
-// Slices of the metrics travel apart, and one that has no metric is not sent. So only slice 0 counts every node. It also
-// says how much was put into each other slice, which lets a reader tell an empty slice from one that is behind.
+// Metric shards travel apart, and an empty one is not sent. So only shard 0 counts every node. It also
+// says how much was put into each other shard, which lets a reader tell an empty shard from one that is behind.
 package body
 
 import (
@@ -30,8 +30,8 @@ type Body struct {
 	region string
 	// groups has a bit for each group of regions that has any of them.
 	groups uint64
-	// stripes is how many stripes a live headline has.
-	stripes int
+	// seriesShards is how many series shards a live headline has.
+	seriesShards int
 	// own is the account of the processes' rows, and live that of the live answers.
 	own, live account
 	marks     []Mark
@@ -46,11 +46,11 @@ type Body struct {
 type account struct {
 	// owed is the node-epochs that the view lacks. Only a window knows it.
 	owed int64
-	// sent is the node-epochs that have put metrics into each slice, and held those of them whose metrics are in this body.
-	sent, held [settle.Slices]int64
-	// sentSum and heldSum are checksums of those over a window's minutes. Where a view owes, a slice may be ahead of
-	// slice 0, and the counts alone would let that make up for a minute in which it is behind.
-	sentSum, heldSum [settle.Slices]uint32
+	// sent is the node-epochs that have put metrics into each metric shard, and held those of them whose metrics are in this body.
+	sent, held [settle.MetricShards]int64
+	// sentSum and heldSum are checksums of those over a window's minutes. Where a view owes, a metric shard may be ahead of
+	// shard 0, and the counts alone would let that make up for a minute in which it is behind.
+	sentSum, heldSum [settle.MetricShards]uint32
 	// amended is zero in the account of live answers.
 	amended amendments
 }
@@ -64,8 +64,10 @@ func (a *account) close(first, owed int64) {
 	}
 }
 
-// matches reports whether a slice holds, in every minute, what this account of slice 0 says was sent.
-func (a account) matches(slice account, i int) bool { return a.sentSum[i] == slice.heldSum[i] }
+// matches reports whether a metric shard holds, in every minute, what this account of shard 0 says was sent.
+func (a account) matches(metricShard account, i int) bool {
+	return a.sentSum[i] == metricShard.heldSum[i]
+}
 
 func (a *account) add(more account) {
 	a.owed += more.owed
@@ -155,10 +157,10 @@ func (b *Body) Resent(epoch time.Duration) *Body {
 // Covers returns the ids of which a process's body says so in an epoch.
 func (b *Body) Covers(epoch int64) ident.Ranges { return b.period.Covers(epoch) }
 
-// Live returns the body of a live answer's headline, or of one of its stripes.
+// Live returns the body of a live answer's headline, or of one of its series shards.
 func Live(total *summary.Summary, expects summary.Expectation) *Body {
 	p := summary.Answered(total, expects)
-	return &Body{period: p, stripes: total.Stripes, live: accountOf(p, total.Counted)}
+	return &Body{period: p, seriesShards: total.SeriesShards, live: accountOf(p, total.Counted)}
 }
 
 var errReadOnly = errors.New("a row that has been added up for readers cannot be added to other nodes' rows")
@@ -216,7 +218,7 @@ func (b *Body) encode() []byte {
 	if optional != nil {
 		flags |= hasSectionsFlag
 	}
-	head := wire.AppendBytes(wire.AppendInt([]byte{flags}, b.stripes), b.region)
+	head := wire.AppendBytes(wire.AppendInt([]byte{flags}, b.seriesShards), b.region)
 	head = b.own.append(binary.AppendUvarint(head, b.groups), b.window != nil)
 	head = append(appendMarks(b.live.append(head, b.window != nil), b.marks), optional...)
 	encoded := wire.AppendBytes(nil, b.appendTenure(head))
@@ -255,7 +257,7 @@ func readAccount(r *wire.Reader, ofWindow bool) (a account) {
 		return int64(n)
 	}
 	a.owed = count()
-	for i, mask := 0, r.Int(1<<settle.Slices-1); i < settle.Slices; i++ {
+	for i, mask := 0, r.Int(1<<settle.MetricShards-1); i < settle.MetricShards; i++ {
 		if mask&(1<<i) == 0 {
 			continue
 		}
@@ -273,7 +275,7 @@ func decodeHead(encoded []byte) (b *Body, isWindow bool, r *wire.Reader) {
 	head := wire.NewReader(r.Bytes(len(encoded)))
 	flags := head.Int(isWindowFlag | hasSectionsFlag)
 	isWindow = flags&isWindowFlag != 0
-	b = &Body{stripes: head.Int(engine.MaxStripes), region: string(head.Bytes(ident.MaxName)), groups: head.Uvarint(), own: readAccount(head, isWindow), live: readAccount(head, isWindow)}
+	b = &Body{seriesShards: head.Int(engine.MaxSeriesShards), region: string(head.Bytes(ident.MaxName)), groups: head.Uvarint(), own: readAccount(head, isWindow), live: readAccount(head, isWindow)}
 	if b.marks = readMarks(head); flags&hasSectionsFlag != 0 {
 		b.readSections(head)
 	}
@@ -289,8 +291,8 @@ func Decode(encoded []byte, names ...string) (*Body, error) {
 }
 
 func decode(encoded []byte, wanted summary.Wanted) (b *Body, err error) {
-	if encoded = fullest(encoded); isStripe(encoded) {
-		return decodeStripe(encoded, wanted.Names)
+	if encoded = fullest(encoded); isSeriesShard(encoded) {
+		return decodeSeriesShard(encoded, wanted.Names)
 	}
 	b, isWindow, r := decodeHead(encoded)
 	if !wanted.Quarters {

@@ -25,7 +25,7 @@ var (
 	figures = body.Figures{Epochs: clock.Epochs{Length: 10 * time.Second}}
 	minute  = settle.Period{Start: start, Span: settle.Minute}
 	names   = []string{"requests", "errors"}
-	errors  = summary.StripeOf("errors", settle.Slices)
+	errors  = summary.ShardOf("errors", settle.MetricShards)
 )
 
 func must[T any](v T, err error) T {
@@ -54,12 +54,12 @@ func ownRow(node int, p settle.Period) settle.Row {
 	return settle.Row{Key: settle.Key{Period: p}, Body: must(body.Sum(parts...)).Bytes()}
 }
 
-// shelves are the history's, by slice.
-type shelves [settle.Slices][]settle.Row
+// historyShards are the history's, by metric shard.
+type historyShards [settle.MetricShards][]settle.Row
 
-// addTree cuts each process's row into slices by itself, as if each were alone in its block, and adds up those that arrive.
-func (s *shelves) addTree(rows []settle.Row, arrives func(slice int) bool) {
-	var parts shelves
+// addTree cuts each process's row into metric shards by itself, as if each were alone in its block, and adds up those that arrive.
+func (s *historyShards) addTree(rows []settle.Row, arrives func(metricShard int) bool) {
+	var parts historyShards
 	for _, row := range rows {
 		for i, part := range must(figures.Split(row.Body)) {
 			if part != nil && arrives(i) {
@@ -74,8 +74,8 @@ func (s *shelves) addTree(rows []settle.Row, arrives func(slice int) bool) {
 	}
 }
 
-// addLive adds the answers of a side that has some nodes, with two stripes.
-func (s *shelves) addLive(side []int, arrives func(lane engine.Lane) bool) {
+// addLive adds the answers of a side that has some nodes, with two series shards.
+func (s *historyShards) addLive(side []int, arrives func(lane engine.Lane) bool) {
 	for epoch := int64(first); epoch < first+6; epoch++ {
 		var leaves []*summary.Summary
 		for _, node := range side {
@@ -83,11 +83,11 @@ func (s *shelves) addLive(side []int, arrives func(lane engine.Lane) bool) {
 		}
 		total := must(summary.Merge(epoch, ident.Fleet, leaves, summary.Names{}))
 		headline := total.Headline(summary.Names{})
-		headline.Stripes = 2
-		for lane, sum := range map[engine.Lane]*summary.Summary{engine.Headline: headline, engine.Stripe(0, 2): total.Stripe(0, 2), engine.Stripe(1, 2): total.Stripe(1, 2)} {
+		headline.SeriesShards = 2
+		for lane, sum := range map[engine.Lane]*summary.Summary{engine.Headline: headline, engine.SeriesShard(0, 2): total.SeriesShard(0, 2), engine.SeriesShard(1, 2): total.SeriesShard(1, 2)} {
 			for i, part := range must(figures.Split(body.Live(sum, summary.Expectation{Nodes: nodes}).Bytes())) {
 				if part != nil && arrives(lane) {
-					source := settle.Source{Level: settle.Live, Boot: uint32(lane), Slice: uint8(i)}
+					source := settle.Source{Level: settle.Live, Boot: uint32(lane), MetricShard: uint8(i)}
 					s[i] = append(s[i], settle.Row{Key: settle.Key{Source: source, Period: settle.EpochOf(figures.Epochs, epoch)}, Body: part})
 				}
 			}
@@ -96,8 +96,8 @@ func (s *shelves) addLive(side []int, arrives func(lane engine.Lane) bool) {
 }
 
 // read returns the window of a period, its requests and its errors.
-func (s *shelves) read(p settle.Period) (w *summary.Window, sums [2]int64) {
-	var got body.Slices
+func (s *historyShards) read(p settle.Period) (w *summary.Window, sums [2]int64) {
+	var got body.ShardRows
 	from, to := p.Start/10, p.End()/10-1
 	for i, rows := range s {
 		if rows != nil {
@@ -106,7 +106,7 @@ func (s *shelves) read(p settle.Period) (w *summary.Window, sums [2]int64) {
 			got[i] = must(body.Read(row, from, to))
 		}
 	}
-	w, _ = got.Window(from, to, summary.SlicesOf(names))
+	w, _ = got.Window(from, to, summary.MetricShardsOf(names))
 	for _, part := range w.Summaries(ident.Fleet) {
 		for _, m := range part.Metrics {
 			sums[slices.Index(names, m.Name)] += m.Total().Int64()
@@ -115,27 +115,27 @@ func (s *shelves) read(p settle.Period) (w *summary.Window, sums [2]int64) {
 	return w, sums
 }
 
-func TestAWindowOwesWhateverAnySliceLacks(t *testing.T) {
-	all, notErrors := func(int) bool { return true }, func(slice int) bool { return slice != errors }
+func TestAWindowOwesWhateverAnyMetricShardLacks(t *testing.T) {
+	all, notErrors := func(int) bool { return true }, func(metricShard int) bool { return metricShard != errors }
 	lanes, headline := func(engine.Lane) bool { return true }, func(lane engine.Lane) bool { return lane == engine.Headline }
 	own := []settle.Row{ownRow(0, minute), ownRow(1, minute), ownRow(2, minute)}
 	for name, c := range map[string]struct {
-		fill    func(*shelves)
+		fill    func(*historyShards)
 		sums    [2]int64
 		owed    int64
 		partial bool
 	}{
-		"the tree alone":       {func(s *shelves) { s.addTree(own, all) }, [2]int64{18, 6}, 0, false},
-		"live answers alone":   {func(s *shelves) { s.addLive([]int{0, 1, 2}, lanes) }, [2]int64{18, 6}, 0, false},
-		"both":                 {func(s *shelves) { s.addTree(own, all); s.addLive([]int{0, 1, 2}, lanes) }, [2]int64{18, 6}, 0, false},
-		"both sides of a cut":  {func(s *shelves) { s.addLive([]int{0}, lanes); s.addLive([]int{1, 2}, lanes) }, [2]int64{12, 6}, 6, true},
-		"healed":               {func(s *shelves) { s.addTree(own, all); s.addLive([]int{1, 2}, lanes) }, [2]int64{18, 6}, 0, false},
-		"a node is away":       {func(s *shelves) { s.addTree(own[1:], all) }, [2]int64{12, 0}, 6, true},
-		"a slice is behind":    {func(s *shelves) { s.addTree(own, notErrors); s.addLive([]int{1, 2}, lanes) }, [2]int64{18, 0}, 6, true},
-		"no stripe has come":   {func(s *shelves) { s.addLive([]int{0, 1, 2}, headline) }, [2]int64{18, 0}, 18, true},
-		"the tree makes it up": {func(s *shelves) { s.addTree(own, all); s.addLive([]int{0, 1, 2}, headline) }, [2]int64{18, 6}, 0, false},
+		"the tree alone":           {func(s *historyShards) { s.addTree(own, all) }, [2]int64{18, 6}, 0, false},
+		"live answers alone":       {func(s *historyShards) { s.addLive([]int{0, 1, 2}, lanes) }, [2]int64{18, 6}, 0, false},
+		"both":                     {func(s *historyShards) { s.addTree(own, all); s.addLive([]int{0, 1, 2}, lanes) }, [2]int64{18, 6}, 0, false},
+		"both sides of a cut":      {func(s *historyShards) { s.addLive([]int{0}, lanes); s.addLive([]int{1, 2}, lanes) }, [2]int64{12, 6}, 6, true},
+		"healed":                   {func(s *historyShards) { s.addTree(own, all); s.addLive([]int{1, 2}, lanes) }, [2]int64{18, 6}, 0, false},
+		"a node is away":           {func(s *historyShards) { s.addTree(own[1:], all) }, [2]int64{12, 0}, 6, true},
+		"a metric shard is behind": {func(s *historyShards) { s.addTree(own, notErrors); s.addLive([]int{1, 2}, lanes) }, [2]int64{18, 0}, 6, true},
+		"no series shard has come": {func(s *historyShards) { s.addLive([]int{0, 1, 2}, headline) }, [2]int64{18, 0}, 18, true},
+		"the tree makes it up":     {func(s *historyShards) { s.addTree(own, all); s.addLive([]int{0, 1, 2}, headline) }, [2]int64{18, 6}, 0, false},
 	} {
-		var s shelves
+		var s historyShards
 		c.fill(&s)
 		if w, sums := s.read(minute); sums != c.sums || w.Owed != c.owed || (w.Partial > 0) != c.partial {
 			t.Errorf("%s: %v in %+v", name, sums, w.Census)
@@ -143,17 +143,17 @@ func TestAWindowOwesWhateverAnySliceLacks(t *testing.T) {
 	}
 }
 
-// In the first minute the tree's errors have come ahead of their node's slice 0, and the answers are whole. In the second they are behind it.
-func TestASliceThatIsAheadInOneMinutePaysNoDebtOfAnother(t *testing.T) {
+// In the first minute the tree's errors have come ahead of their node's metric shard 0, and the answers are whole. In the second they are behind it.
+func TestAMetricShardThatIsAheadInOneMinutePaysNoDebtOfAnother(t *testing.T) {
 	next := settle.Period{Start: minute.End(), Span: settle.Minute}
-	var ahead, behind shelves
-	ahead.addTree([]settle.Row{ownRow(0, minute)}, func(slice int) bool { return slice == errors })
+	var ahead, behind historyShards
+	ahead.addTree([]settle.Row{ownRow(0, minute)}, func(metricShard int) bool { return metricShard == errors })
 	ahead.addLive([]int{0, 1, 2}, func(engine.Lane) bool { return true })
-	behind.addTree([]settle.Row{ownRow(0, next), ownRow(1, next), ownRow(2, next)}, func(slice int) bool { return slice != errors })
-	var got body.Slices
+	behind.addTree([]settle.Row{ownRow(0, next), ownRow(1, next), ownRow(2, next)}, func(metricShard int) bool { return metricShard != errors })
+	var got body.ShardRows
 	for i := range got {
 		var rows []settle.Row
-		for p, s := range map[settle.Period]shelves{minute: ahead, next: behind} {
+		for p, s := range map[settle.Period]historyShards{minute: ahead, next: behind} {
 			if s[i] != nil {
 				rows = append(rows, settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.History}, Period: p}, Body: must(figures.Best(s[i], names))})
 			}
@@ -162,7 +162,7 @@ func TestASliceThatIsAheadInOneMinutePaysNoDebtOfAnother(t *testing.T) {
 			got[i] = must(body.Read(settle.Row{Body: must(figures.Over(rows, names))}, first, first+11))
 		}
 	}
-	if w, proof := got.Window(first, first+11, summary.SlicesOf(names)); proof.Matched && proof.Lacks == 0 || w.Owed == 0 {
+	if w, proof := got.Window(first, first+11, summary.MetricShardsOf(names)); proof.Matched && proof.Lacks == 0 || w.Owed == 0 {
 		t.Errorf("half of the errors are missing from %+v", w.Census)
 	}
 }
@@ -171,7 +171,7 @@ func TestARowThatDoesNotFitIsOwedAndSpoilsNoOther(t *testing.T) {
 	misdated := ownRow(2, settle.Period{Start: 2 * start, Span: settle.Minute})
 	for _, bad := range [][]byte{misdated.Body, []byte("junk")} {
 		rows := []settle.Row{ownRow(0, minute), ownRow(1, minute), {Key: settle.Key{Period: minute}, Body: bad}}
-		var s shelves
+		var s historyShards
 		s.addTree([]settle.Row{{Key: settle.Key{Period: minute}, Body: must(figures.Add(rows))}}, func(int) bool { return true })
 		s[0] = append(s[0], settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.Live}, Period: settle.EpochOf(figures.Epochs, first)}, Body: bad})
 		if w, sums := s.read(minute); sums != [2]int64{12, 6} || w.Owed != 6 {
@@ -182,10 +182,10 @@ func TestARowThatDoesNotFitIsOwedAndSpoilsNoOther(t *testing.T) {
 
 func TestALateHourReplacesTheOneThatWasKept(t *testing.T) {
 	hour := minute.In(settle.Hour)
-	var early [settle.Slices][]settle.Row
+	var early [settle.MetricShards][]settle.Row
 	hours := make([][]settle.Row, nodes)
 	for p := minute; p.Start < hour.End(); p.Start += 60 {
-		var s shelves
+		var s historyShards
 		for node := range nodes {
 			hours[node] = append(hours[node], ownRow(node, p))
 		}
@@ -196,7 +196,7 @@ func TestALateHourReplacesTheOneThatWasKept(t *testing.T) {
 			}
 		}
 	}
-	var s shelves
+	var s historyShards
 	for i, rows := range early {
 		if rows != nil {
 			s[i] = []settle.Row{{Key: settle.Key{Source: settle.Source{Level: settle.History}, Period: hour}, Body: must(figures.Over(rows, nil))}}
@@ -217,7 +217,7 @@ func TestALateHourReplacesTheOneThatWasKept(t *testing.T) {
 }
 
 func FuzzRows(f *testing.F) {
-	var s shelves
+	var s historyShards
 	s.addTree([]settle.Row{ownRow(0, minute)}, func(int) bool { return true })
 	s.addLive([]int{0}, func(engine.Lane) bool { return true })
 	f.Add(s[0][0].Body, s[0][1].Body)
@@ -243,7 +243,7 @@ func FuzzRows(f *testing.F) {
 func TestAMinuteOfLargeLiveAnswersAddsUpInBatches(t *testing.T) {
 	const series, perEpoch = 5000, 5000 * 3
 	seconds := body.Figures{Epochs: clock.Epochs{Length: time.Second}, Turns: new(body.Turns)}
-	slice := summary.StripeOf("requests", settle.Slices)
+	metricShard := summary.ShardOf("requests", settle.MetricShards)
 	var rows []settle.Row
 	for epoch := int64(start); epoch < start+20; epoch++ {
 		var r summary.Readings
@@ -252,11 +252,11 @@ func TestAMinuteOfLargeLiveAnswersAddsUpInBatches(t *testing.T) {
 			must(0, r.Add(&summary.Batch{Labels: labels, Counters: map[string]uint64{"requests": perEpoch / series}}))
 		}
 		total := must(summary.Merge(epoch, ident.Fleet, []*summary.Summary{r.Freeze(summary.Origin{ID: ident.Of("fra", "n"), Name: "n", Epoch: epoch})}, summary.Names{}))
-		key := settle.Key{Source: settle.Source{Level: settle.Live, Slice: uint8(slice)}, Period: settle.EpochOf(seconds.Epochs, epoch)}
-		rows = append(rows, settle.Row{Key: key, Body: must(body.Live(total, summary.Expectation{Nodes: 1}).Split())[slice]})
+		key := settle.Key{Source: settle.Source{Level: settle.Live, MetricShard: uint8(metricShard)}, Period: settle.EpochOf(seconds.Epochs, epoch)}
+		rows = append(rows, settle.Row{Key: key, Body: must(body.Live(total, summary.Expectation{Nodes: 1}).Split())[metricShard]})
 	}
 	best := settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.History}, Period: minute}, Body: must(seconds.Best(rows, nil))}
-	w, _ := body.Slices{must(body.Read(best, start, start+59))}.Window(start, start+59, nil)
+	w, _ := body.ShardRows{must(body.Read(best, start, start+59))}.Window(start, start+59, nil)
 	var sum int64
 	for _, part := range w.Summaries(ident.Fleet) {
 		for _, m := range part.Metrics {

@@ -100,7 +100,7 @@ func (f Figures) Lacking(rows []settle.Row, metrics, labels []string) []int {
 
 // leadingView returns the level of the rows that win Best's ties, and whether they have all that the others have of the metrics that briefs shorten.
 func (f Figures) leadingView(rows []settle.Row, omitted []summary.Details, metrics []string) (leading settle.Level, supersedes bool) {
-	if leading = rows[0].Level; rows[0].Shelf().Level == settle.History {
+	if leading = rows[0].Level; rows[0].Shard().Level == settle.History {
 		if leading = settle.Fleet; slices.ContainsFunc(rows, func(row settle.Row) bool { return row.Level == settle.History }) {
 			leading = settle.History
 		}

@@ -18,7 +18,7 @@ import (
 func exactFigures(encoded []byte, label string) string {
 	var text strings.Builder
 	b := must(body.Read(settle.Row{Body: encoded}, first, first+5))
-	w, proof := body.Slices{b}.Window(first, first+5, nil)
+	w, proof := body.ShardRows{b}.Window(first, first+5, nil)
 	w.Debts = nil
 	fmt.Fprintf(&text, "%+v %+v %v\n", w.Census, proof, w.Lowest())
 	for _, s := range w.Summaries(ident.Fleet) {
@@ -49,7 +49,7 @@ func TestBriefsChangeNoFigureOfAMinuteWhicheverViewLacksWhat(t *testing.T) {
 	for _, lacks := range [][2]int{{-1, -1}, {0, -1}, {-1, 0}, {0, 1}} {
 		all := busyMinute(minute, without(lacks[0]), without(lacks[1]))
 		for metric, labels := range map[string][]string{"requests": {"", "status", "customer"}, "latency": {"", "route"}} {
-			metrics, plain := []string{metric}, all[summary.StripeOf(metric, settle.Slices)]
+			metrics, plain := []string{metric}, all[summary.ShardOf(metric, settle.MetricShards)]
 			briefed := withBriefs(plain)
 			for _, label := range labels {
 				loaded := briefly(briefed, metrics, []string{"", label})
@@ -94,7 +94,7 @@ func TestThousandsOfBusyRoutesDoNotFoldInAWindow(t *testing.T) {
 		key := settle.Key{Source: settle.Source{Level: settle.Fleet}, Period: settle.Period{Start: start + 60*i, Span: settle.Minute}}
 		rows = append(rows, settle.Row{Key: key, Body: body.Counted(leaf, body.Place{Expected: 1}).Bytes()})
 	}
-	w, _ := body.Slices{must(body.Read(settle.Row{Body: must(figures.Over(rows, nil))}, first, first+23))}.Window(first, first+23, nil)
+	w, _ := body.ShardRows{must(body.Read(settle.Row{Body: must(figures.Over(rows, nil))}, first, first+23))}.Window(first, first+23, nil)
 	m := w.Summaries(ident.Fleet)[1].Metric(summary.Distribution, "latency")
 	groups := m.Query([]string{"route"}, nil, 0).Groups
 	if len(groups) != routes || slices.ContainsFunc(groups, func(g summary.Group) bool { return g.Short() || g.Quantile(0.5).RankError > 0.005 }) {

@@ -32,19 +32,19 @@ func busyLeaf(rng *rand.Rand, node int, epoch int64, requests, customers, routes
 	return r.Freeze(summary.Origin{ID: ident.Of("fra", name), Name: name, Epoch: epoch})
 }
 
-// busyMinute returns the history's rows of a minute, by slice, without briefs: the fleet's, and then the live ones.
-func busyMinute(p settle.Period, own, live func(epoch int64) []*summary.Summary) (s shelves) {
+// busyMinute returns the history's rows of a minute, by metric shard, without briefs: the fleet's, and then the live ones.
+func busyMinute(p settle.Period, own, live func(epoch int64) []*summary.Summary) (s historyShards) {
 	var parts []*body.Body
-	var answers shelves
+	var answers historyShards
 	for epoch := p.Start / 10; epoch < p.End()/10; epoch++ {
 		leaves := own(epoch)
 		for _, leaf := range leaves {
 			parts = append(parts, body.Counted(leaf, body.Place{Region: "fra", Expected: len(leaves), ExpectedHere: len(leaves)}))
 		}
 		total := must(summary.Merge(epoch, ident.Fleet, live(epoch), summary.Names{}))
-		for i, part := range body.SplitStripe(total, summary.Expectation{Nodes: len(leaves)}) {
+		for i, part := range body.SplitSeriesShard(total, summary.Expectation{Nodes: len(leaves)}) {
 			if part != nil {
-				key := settle.Key{Source: settle.Source{Level: settle.Live, Boot: 1, Slice: uint8(i)}, Period: settle.EpochOf(figures.Epochs, epoch)}
+				key := settle.Key{Source: settle.Source{Level: settle.Live, Boot: 1, MetricShard: uint8(i)}, Period: settle.EpochOf(figures.Epochs, epoch)}
 				answers[i] = append(answers[i], settle.Row{Key: key, Body: part})
 			}
 		}
@@ -56,7 +56,7 @@ func busyMinute(p settle.Period, own, live func(epoch int64) []*summary.Summary)
 	return s
 }
 
-// briefly returns rows as a keeper loads them for a read.
+// briefly returns rows as a replica loads them for a read.
 func briefly(rows []settle.Row, metrics, labels []string) (loaded []settle.Row) {
 	for _, row := range rows {
 		_, rest := settle.CutBrief(row.Body)
@@ -91,7 +91,7 @@ func BenchmarkABusyMinute(b *testing.B) {
 	all := busyMinute(minute, at, at)
 	for _, read := range [][2]string{{"requests", ""}, {"requests", "customer"}, {"latency", ""}, {"latency", "route"}} {
 		metrics, labels := read[:1], []string{"", read[1]}
-		plain := all[summary.StripeOf(read[0], settle.Slices)]
+		plain := all[summary.ShardOf(read[0], settle.MetricShards)]
 		briefed := withBriefs(plain)
 		b.Run(read[0]+" by "+read[1]+" whole", func(b *testing.B) {
 			for b.Loop() {

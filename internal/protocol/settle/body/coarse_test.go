@@ -21,14 +21,14 @@ func floodedMinute(users int) (rows []settle.Row) {
 		}
 		leaf := r.Freeze(summary.Origin{ID: ident.Of("fra", "n"), Name: "n", Epoch: epoch})
 		total := must(summary.Merge(epoch, ident.Fleet, []*summary.Summary{leaf}, summary.Names{}))
-		key := settle.LiveKey(figures.Epochs, epoch, uint8(engine.Stripe(0, 1)), total.Fingerprint)
-		key.Slice = uint8(errors)
-		rows = append(rows, settle.Row{Key: key, Body: body.SplitStripe(total, summary.Expectation{Nodes: 1})[errors]})
+		key := settle.LiveKey(figures.Epochs, epoch, uint8(engine.SeriesShard(0, 1)), total.Fingerprint)
+		key.MetricShard = uint8(errors)
+		rows = append(rows, settle.Row{Key: key, Body: body.SplitSeriesShard(total, summary.Expectation{Nodes: 1})[errors]})
 	}
 	return rows
 }
 
-func TestAKeeperAddsUpLargeRowsOnlyByTheLabelsThatAreRead(t *testing.T) {
+func TestAReplicaAddsUpLargeRowsOnlyByTheLabelsThatAreRead(t *testing.T) {
 	const users = 10_000
 	rows := floodedMinute(users)
 	for _, c := range []struct {
@@ -36,7 +36,7 @@ func TestAKeeperAddsUpLargeRowsOnlyByTheLabelsThatAreRead(t *testing.T) {
 		series int
 	}{{[]string{""}, 0}, {[]string{"", "code"}, 2}} {
 		best := settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.History}, Period: minute}, Body: must(figures.Best(rows, nil, c.labels...))}
-		var got body.Slices
+		var got body.ShardRows
 		got[0] = must(body.Read(best, first, first+5))
 		got[errors] = got[0]
 		w, _ := got.Window(first, first+5, []int{errors})

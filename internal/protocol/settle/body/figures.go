@@ -172,7 +172,7 @@ func (f Figures) Reopen(encoded []byte, after int64) []byte {
 const groupBits = 6
 
 // Split implements settle.Figures.
-func (f Figures) Split(encoded []byte) (parts [settle.Slices][]byte, err error) {
+func (f Figures) Split(encoded []byte) (parts [settle.MetricShards][]byte, err error) {
 	defer f.Turns.Take(len(encoded))()
 	b, err := Decode(encoded)
 	if err != nil {
@@ -182,22 +182,22 @@ func (f Figures) Split(encoded []byte) (parts [settle.Slices][]byte, err error) 
 }
 
 // Split is Figures.Split for a body that is not encoded.
-func (b *Body) Split() (parts [settle.Slices][]byte, err error) {
+func (b *Body) Split() (parts [settle.MetricShards][]byte, err error) {
 	if b.period == nil {
 		return parts, errReadOnly
 	}
 	for i := range parts {
 		if i == 0 || b.own.held[i]+b.live.held[i] > 0 {
 			part := *b
-			part.period, part.own, part.live = b.period.Slice(i), b.own.slice(i), b.live.slice(i)
-			part.quarters = b.quarters.slice(i)
+			part.period, part.own, part.live = b.period.MetricShard(i), b.own.metricShard(i), b.live.metricShard(i)
+			part.quarters = b.quarters.metricShard(i)
 			parts[i] = part.Bytes()
 		}
 	}
 	return parts, nil
 }
 
-func (a account) slice(i int) (part account) {
+func (a account) metricShard(i int) (part account) {
 	if part.held[i], part.amended.held[i] = a.held[i], a.amended.held[i]; i == 0 {
 		part.sent, part.amended.sent, part.amended.writes = a.sent, a.amended.sent, a.amended.writes
 	}

@@ -35,7 +35,7 @@ func TestRowsThatAreAddedInPairsKeepEveryWrite(t *testing.T) {
 	if bytes := len(rows[0].Body) + len(rows[1].Body) + len(rows[2].Body); bytes <= 1<<20 {
 		t.Fatalf("rows of %d bytes are added at once", bytes)
 	}
-	var history shelves
+	var history historyShards
 	history.addTree(rows, func(int) bool { return true })
 	if w, sums := history.read(minute); sums[1] != nodes*users || w.Counted != nodes || w.Owed != 0 {
 		t.Errorf("the minute has %d errors of %d, from %d nodes, and owes %d", sums[1], nodes*users, w.Counted, w.Owed)

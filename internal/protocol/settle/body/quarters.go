@@ -75,14 +75,14 @@ func (b *Body) addQuarters(more *quarters) {
 	}
 }
 
-// slice is account.slice for each quarter of a period. They may be nil.
-func (all *quarters) slice(i int) *quarters {
+// metricShard is account.metricShard for each quarter of a period. They may be nil.
+func (all *quarters) metricShard(i int) *quarters {
 	if all == nil {
 		return nil
 	}
 	part := new(quarters)
 	for j := range all {
-		part[j].own = all[j].own.slice(i)
+		part[j].own = all[j].own.metricShard(i)
 	}
 	return part
 }

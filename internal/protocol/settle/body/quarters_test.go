@@ -15,7 +15,7 @@ import (
 
 var theHour = settle.Period{Start: start, Span: settle.Hour}
 
-// fleetMinute returns the fleet's row of one minute of the hour, with all slices in it.
+// fleetMinute returns the fleet's row of one minute of the hour, with all metric shards in it.
 func fleetMinute(nth int64, leaves func(epoch int64) []*summary.Summary) settle.Row {
 	var parts []*body.Body
 	for epoch := first + 6*nth; epoch < first+6*nth+6; epoch++ {
@@ -28,7 +28,7 @@ func fleetMinute(nth int64, leaves func(epoch int64) []*summary.Summary) settle.
 	return settle.Row{Key: key, Body: must(body.Sum(parts...)).Bytes()}
 }
 
-// hoursOf adds up some minutes as keepers do, through subtotals: into the fleet's hour, and into the history's.
+// hoursOf adds up some minutes as replicas do, through subtotals: into the fleet's hour, and into the history's.
 func hoursOf(minutes []settle.Row) (fleet, history settle.Row) {
 	var sixths []settle.Row
 	var bests [][]settle.Row
@@ -42,7 +42,7 @@ func hoursOf(minutes []settle.Row) (fleet, history settle.Row) {
 	return fleet, history
 }
 
-// readCut reads some quarters of an hour's rows as a keeper and a reader do.
+// readCut reads some quarters of an hour's rows as a replica and a reader do.
 func readCut(rows []settle.Row, cut settle.Cut, labels ...string) (*summary.Window, body.Cutting) {
 	rows = slices.Clone(rows)
 	for i := range rows {
@@ -51,7 +51,7 @@ func readCut(rows []settle.Row, cut settle.Cut, labels ...string) (*summary.Wind
 	from, to := first+90*int64(cut.From), first+90*int64(cut.To)-1
 	result := settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.History}}, Body: must(figures.BestOver([][]settle.Row{briefly(rows, nil, labels)}, nil, labels...))}
 	b := must(body.Read(result, from, to))
-	w, _ := body.Slices{b}.Window(from, to, nil)
+	w, _ := body.ShardRows{b}.Window(from, to, nil)
 	return w, b.Cutting()
 }
 

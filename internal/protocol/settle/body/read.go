@@ -8,8 +8,8 @@ import (
 	"peerstat/internal/protocol/settle"
 )
 
-// Slices are the rows that a read has brought for one source and one step: slice 0's, and those of the other slices that it needs.
-type Slices [settle.Slices]*Body
+// ShardRows are the rows that a read has brought for one source and one step: metric shard 0's, and those of the other shards that it needs.
+type ShardRows [settle.MetricShards]*Body
 
 // Read decodes a row of a read's result as the window of the epochs from first to last.
 func Read(row settle.Row, first, last int64) (*Body, error) {
@@ -26,34 +26,34 @@ func Read(row settle.Row, first, last int64) (*Body, error) {
 // Region returns the name of the region whose row this is. It is empty if no process of it has been counted.
 func (b *Body) Region() string { return b.region }
 
-// Shelves returns where the rest of some slices is, given rows of the history's slice 0: in the history, and if wanted by region.
-func Shelves(rows []settle.Row, wanted []int, byRegion bool) (shelves []settle.Shelf) {
+// HistoryShards returns where the rest of some metric shards is, given rows of the history's metric shard 0: in the history, and if wanted by region.
+func HistoryShards(rows []settle.Row, wanted []int, byRegion bool) (historyShards []settle.Shard) {
 	var heads []*Body
 	for _, row := range rows {
 		head, _, _ := decodeHead(row.Body) // A bad row fails when it is read.
 		heads = append(heads, head)
 	}
 	all := accounts(heads)
-	for slice := range settle.Slices {
-		if slice > 0 && (all.own.sent[slice]+all.live.sent[slice] == 0 || !slices.Contains(wanted, slice)) {
+	for metricShard := range settle.MetricShards {
+		if metricShard > 0 && (all.own.sent[metricShard]+all.live.sent[metricShard] == 0 || !slices.Contains(wanted, metricShard)) {
 			continue
 		}
-		shelves = append(shelves, settle.HistoryShelf(slice))
+		historyShards = append(historyShards, settle.TopShard(metricShard))
 		for group := range uint32(1 << groupBits) {
 			if byRegion && all.groups&(1<<group) != 0 {
-				shelves = append(shelves, settle.GroupShelf(group<<(32-groupBits), slice))
+				historyShards = append(historyShards, settle.GroupShard(group<<(32-groupBits), metricShard))
 			}
 		}
 	}
-	return shelves
+	return historyShards
 }
 
-// Census says whom the window of this row of slice 0 counts, and how many of those node-epochs only the live answers have yet.
+// Census says whom the window of this row of metric shard 0 counts, and how many of those node-epochs only the live answers have yet.
 func (b *Body) Census() (c summary.Census, unsettled int64) {
 	return b.window.Census, max(b.own.owed-b.window.Owed, 0)
 }
 
-// IsPaid reports whether a row of the history's slice 0 shows that no node owes its row of the epochs from first to last.
+// IsPaid reports whether a row of the history's metric shard 0 shows that no node owes its row of the epochs from first to last.
 func IsPaid(row settle.Row, first, last int64) bool {
 	b, err := Read(row, first, last)
 	return err == nil && b.own.owed == 0
@@ -61,23 +61,23 @@ func IsPaid(row settle.Row, first, last int64) bool {
 
 // Proof is what the rows of a read show of their own wholeness. The zero value proves nothing.
 type Proof struct {
-	// Matched is set if each wanted slice holds just those of the processes' rows that slice 0 counts.
+	// Matched is set if each wanted metric shard holds just those of the processes' rows that shard 0 counts.
 	Matched bool
 	// Lacks is the node-epochs whose processes' rows have not come, whether or not live answers count them.
 	Lacks int64
-	// Lost is the node-epochs that slice 0 counts, and that some wanted slice has in neither view.
+	// Lost is the node-epochs that metric shard 0 counts, and that some wanted shard has in neither view.
 	Lost int64
 	// Amended is how many writes that no window waits for have been added, to any metric.
 	Amended int64
-	// Hollow is set if some wanted slice lacks processes' rows, and most of what slice 0 says that the live answers put into it.
+	// Hollow is set if some wanted metric shard lacks processes' rows, and most of what shard 0 says that the live answers put into it.
 	Hollow bool
-	// Rebuilt is set if slice 0 lacks processes' rows, and the live answers of most of its node-epochs.
+	// Rebuilt is set if metric shard 0 lacks processes' rows, and the live answers of most of its node-epochs.
 	Rebuilt bool
 }
 
-// Compare proves some regions' rows against the fleet's. Lost are the node-epochs of the wanted slices that they do not hold.
+// Compare proves some regions' rows against the fleet's. Lost are the node-epochs of the wanted metric shards that they do not hold.
 // They match only if they hold no more either, since a read of the fleet's rows would then have less than theirs.
-func (s Slices) Compare(regions iter.Seq[*Slices], wanted []int) (proof Proof) {
+func (s ShardRows) Compare(regions iter.Seq[*ShardRows], wanted []int) (proof Proof) {
 	if s[0] == nil {
 		return proof
 	}
@@ -95,7 +95,7 @@ func (s Slices) Compare(regions iter.Seq[*Slices], wanted []int) (proof Proof) {
 	return proof
 }
 
-// within returns a slice's window. A slice knows only of the nodes that have metrics in it, so it may expect fewer than slice 0 does.
+// within returns a metric shard's window. A shard knows only of the nodes that have metrics in it, so it may expect fewer than shard 0 does.
 // Its live view then owes less too. The epochs cannot be told apart any more, so coverage is taken over the most that any expected.
 func (b *Body) within(counts *Body) *summary.Window {
 	if b.window.NodeEpochs < counts.window.NodeEpochs && b.live.owed != counts.live.owed {
@@ -104,9 +104,9 @@ func (b *Body) within(counts *Body) *summary.Window {
 	return b.window
 }
 
-// Window returns the figures of the epochs from first to last, which all the bodies span. A wanted slice that has less than slice 0
+// Window returns the figures of the epochs from first to last, which all the bodies span. A wanted metric shard that has less than shard 0
 // says it should adds to what is owed, and makes the window partial if that may take an epoch under 90%.
-func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, proof Proof) {
+func (s ShardRows) Window(first, last int64, wanted []int) (w *summary.Window, proof Proof) {
 	if s[0] == nil {
 		return summary.Blank(first, last), Proof{}
 	}
@@ -115,20 +115,20 @@ func (s Slices) Window(first, last int64, wanted []int) (w *summary.Window, proo
 	proof.Rebuilt = s[0].own.owed > 0 && 2*answered < w.NodeEpochs
 	var owed, behind int64
 	for _, i := range wanted {
-		slice := s[i]
-		if slice == nil {
-			slice = &Body{window: summary.Blank(first, last)}
+		metricShard := s[i]
+		if metricShard == nil {
+			metricShard = &Body{window: summary.Blank(first, last)}
 		}
-		w = w.WithSlice(i, slice.within(s[0]))
-		own, live := max(s[0].own.sent[i]-slice.own.held[i], 0), max(s[0].live.sent[i]-slice.live.held[i], 0)
+		w = w.WithMetricShard(i, metricShard.within(s[0]))
+		own, live := max(s[0].own.sent[i]-metricShard.own.held[i], 0), max(s[0].live.sent[i]-metricShard.live.held[i], 0)
 		proof.Hollow = proof.Hollow || own > 0 && 2*live > s[0].live.sent[i]
 		either := s[0].window.Owed + own + live
-		if !s[0].own.matches(slice.own, i) || !s[0].live.matches(slice.live, i) {
+		if !s[0].own.matches(metricShard.own, i) || !s[0].live.matches(metricShard.live, i) {
 			either = max(either, 1)
 		}
 		least := min(s[0].own.owed+own, s[0].live.owed+live, either)
 		owed, behind = max(owed, least), max(behind, min(least-s[0].window.Owed, own+live))
-		proof.Matched = proof.Matched && s[0].own.sent[i] == slice.own.held[i] && s[0].own.amended.sent[i] == slice.own.amended.held[i]
+		proof.Matched = proof.Matched && s[0].own.sent[i] == metricShard.own.held[i] && s[0].own.amended.sent[i] == metricShard.own.amended.held[i]
 		proof.Lacks = max(proof.Lacks, s[0].own.owed+own)
 	}
 	if w.Owed = max(w.Owed, owed); behind > 0 && !summary.NearlyAll(w.Counted-int(min(behind, summary.MaxNodes)), w.Expected) {

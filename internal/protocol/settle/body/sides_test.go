@@ -24,7 +24,7 @@ func TestOneSidesAnswersDoNotReplaceTheRowsOfAnother(t *testing.T) {
 		"a row that has not come":      {[][]uint64{{10, 10, 10}, {1}}, 2, 30},
 		"a metric that no row has":     {[][]uint64{{0, 0, 0}, {100}}, 3, 100},
 	} {
-		var s shelves
+		var s historyShards
 		var rows []settle.Row
 		fleet := len(c.sides[0]) + len(c.sides[1])
 		for _, side := range c.sides {
@@ -41,7 +41,7 @@ func TestOneSidesAnswersDoNotReplaceTheRowsOfAnother(t *testing.T) {
 			}
 			live := body.Live(must(summary.Merge(first, ident.Fleet, leaves, summary.Names{})), summary.Expectation{Nodes: fleet})
 			for i, part := range must(live.Split()) {
-				if source := (settle.Source{Level: settle.Live, Slice: uint8(i)}); part != nil {
+				if source := (settle.Source{Level: settle.Live, MetricShard: uint8(i)}); part != nil {
 					s[i] = append(s[i], settle.Row{Key: settle.Key{Source: source, Period: settle.EpochOf(figures.Epochs, first)}, Body: part})
 				}
 			}

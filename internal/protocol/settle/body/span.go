@@ -19,7 +19,7 @@ func (b *Body) CountsNodes() bool {
 }
 
 // RanUntil returns an epoch that a process is sure to have reached, by its rows as a read gives them, or zero if they count it in none.
-// They span whole minutes, and whole hours where keepers have added those up, so their end may be long after the process's.
+// They span whole minutes, and whole hours where replicas have added those up, so their end may be long after the process's.
 func (b *Body) RanUntil(epochs clock.Epochs) int64 {
 	w := b.window
 	if w == nil || !w.CountsNodes() {

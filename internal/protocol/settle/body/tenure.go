@@ -11,7 +11,7 @@ import (
 )
 
 // Any process of a name covers the name's id, so covers cannot show that a second one is missing. A process that knows of
-// another therefore claims that one's epochs. All rows of a name meet on one shelf, whose sum counts the claims that none has paid.
+// another therefore claims that one's epochs. All rows of a name meet on one history shard, whose sum counts the claims that none has paid.
 
 // Tenure says which of a name's processes has made a row. Only a process's own rows have one.
 type Tenure struct {

@@ -10,15 +10,15 @@ import (
 // never is a time, in seconds since 1970, by which every period has ended.
 const never = math.MaxInt64
 
-// shelf is the index of the rows that a node holds of one Shelf. Their bodies are in the store.
-type shelf struct {
-	name Shelf
+// shard is the index of the rows that a node holds of one Shard. Their bodies are in the store.
+type shard struct {
+	name Shard
 	// rows are in order of key.
 	rows []entry
-	// first is set while the node takes itself for the first keeper.
+	// first is set while the node takes itself for the primary.
 	first bool
 	parting
-	// ties are to the keepers that the node gives rows to.
+	// ties are to the replicas that the node gives rows to.
 	ties []*tie
 	// summed has the weights of the sums that have been tried, where the rows held do not show that.
 	summed map[Key]uint64
@@ -33,7 +33,7 @@ type entry struct {
 	unsent, unsure uint8
 	// given is set if the row came through Put, and taken once another node has had it.
 	given, taken bool
-	// entrusted is set if a node that held it has stopped. A process's row is then due at all its keepers (stop.go).
+	// entrusted is set if a node that held it has stopped. A process's row is then due at all its replicas (stop.go).
 	entrusted bool
 	// unproven is for how many more beats a peer's copy may be in its memory alone.
 	unproven uint8
@@ -43,7 +43,7 @@ type entry struct {
 	proof proof
 }
 
-// owe has a row go to the peers of some ties. Each keeper makes its own answers, so those are only offered.
+// owe has a row go to the peers of some ties. Each replica makes its own answers, so those are only offered.
 func (e *entry) owe(bits uint8) {
 	if e.Level == Answer {
 		e.unsure |= bits
@@ -52,17 +52,17 @@ func (e *entry) owe(bits uint8) {
 	}
 }
 
-func (sh *shelf) memory() int {
-	const shelfBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 176, 64, 104, 152, 40, 192
-	bytes := shelfBytes + cap(sh.rows)*entryBytes + len(sh.summed)*summedBytes
+func (sh *shard) memory() int {
+	const shardBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 176, 64, 104, 152, 40, 192
+	bytes := shardBytes + cap(sh.rows)*entryBytes + len(sh.summed)*summedBytes
 	for _, t := range sh.ties {
 		bytes += tieBytes + cap(t.named)*peerBytes + (len(t.covered)+7)/8*coveredBytes
 	}
 	return bytes
 }
 
-// copies returns how many keepers a shelf has. One with a single keeper is a cache, which is rebuilt from below.
-func (name Shelf) copies() int {
+// copies returns how many replicas a shard has. One with a single replica is a cache, which is rebuilt from below.
+func (name Shard) copies() int {
 	switch name.Level {
 	case Cluster:
 		return 3
@@ -72,38 +72,38 @@ func (name Shelf) copies() int {
 	return 1
 }
 
-func (name Shelf) compare(other Shelf) int {
+func (name Shard) compare(other Shard) int {
 	return Key{Source: Source(name)}.Compare(Key{Source: Source(other)})
 }
 
-func (s *Service) locate(name Shelf) (int, bool) {
-	return slices.BinarySearchFunc(s.shelves, name, func(sh *shelf, name Shelf) int { return sh.name.compare(name) })
+func (s *Service) locate(name Shard) (int, bool) {
+	return slices.BinarySearchFunc(s.shards, name, func(sh *shard, name Shard) int { return sh.name.compare(name) })
 }
 
-// held returns the node's rows of a shelf. If it has none, the result is empty and is not kept.
-func (s *Service) held(name Shelf) *shelf {
+// held returns the node's rows of a shard. If it has none, the result is empty and is not kept.
+func (s *Service) held(name Shard) *shard {
 	if at, ok := s.locate(name); ok {
-		return s.shelves[at]
+		return s.shards[at]
 	}
-	return &shelf{name: name}
+	return &shard{name: name}
 }
 
-// shelf is held, for a caller that will add a row.
-func (s *Service) shelf(name Shelf) *shelf {
+// shard is held, for a caller that will add a row.
+func (s *Service) shard(name Shard) *shard {
 	at, ok := s.locate(name)
 	if !ok {
 		// The list is copied, since a caller further up may be going through it.
-		s.shelves = slices.Insert(slices.Clip(s.shelves), at, &shelf{name: name})
+		s.shards = slices.Insert(slices.Clip(s.shards), at, &shard{name: name})
 	}
-	return s.shelves[at]
+	return s.shards[at]
 }
 
-func (sh *shelf) search(key Key) (int, bool) {
+func (sh *shard) search(key Key) (int, bool) {
 	return slices.BinarySearchFunc(sh.rows, key, func(e entry, key Key) int { return e.Compare(key) })
 }
 
 // runs yields the rows of each span that has any, oldest first.
-func (sh *shelf) runs(yield func([]entry) bool) {
+func (sh *shard) runs(yield func([]entry) bool) {
 	for rows := sh.rows; len(rows) > 0; {
 		n := sort.Search(len(rows), func(i int) bool { return rows[i].Span > rows[0].Span })
 		if !yield(rows[:n]) {
@@ -113,8 +113,8 @@ func (sh *shelf) runs(yield func([]entry) bool) {
 	}
 }
 
-// find returns a row's entry or nil. It is valid until the shelf next changes.
-func (sh *shelf) find(key Key) *entry {
+// find returns a row's entry or nil. It is valid until the shard next changes.
+func (sh *shard) find(key Key) *entry {
 	if at, ok := sh.search(key); ok {
 		return &sh.rows[at]
 	}
@@ -122,7 +122,7 @@ func (sh *shelf) find(key Key) *entry {
 }
 
 // weight returns zero for a row that is not held.
-func (sh *shelf) weight(key Key) uint64 {
+func (sh *shard) weight(key Key) uint64 {
 	if e := sh.find(key); e != nil {
 		return e.weight
 	}
@@ -130,13 +130,13 @@ func (sh *shelf) weight(key Key) uint64 {
 }
 
 // replaces is the rule: a row is stored only if it is heavier than the copy held, or as heavy as one that cannot be read.
-func (s *Service) replaces(sh *shelf, row Row) bool {
+func (s *Service) replaces(sh *shard, row Row) bool {
 	held := sh.weight(row.Key)
 	return row.Weight > held || row.Weight == held && s.unreadable.has(row.Key)
 }
 
 // keep stores a row if it replaces the copy held. It returns the entry if so, or nil.
-func (s *Service) keep(sh *shelf, row Row) *entry {
+func (s *Service) keep(sh *shard, row Row) *entry {
 	e := s.index(sh, row)
 	if e != nil {
 		s.Store.Put(row)
@@ -147,7 +147,7 @@ func (s *Service) keep(sh *shelf, row Row) *entry {
 	return e
 }
 
-func (s *Service) index(sh *shelf, row Row) *entry {
+func (s *Service) index(sh *shard, row Row) *entry {
 	if !s.replaces(sh, row) {
 		return nil
 	}
@@ -164,8 +164,8 @@ func (s *Service) index(sh *shelf, row Row) *entry {
 	return e
 }
 
-// drop deletes some of a shelf's rows.
-func (s *Service) drop(sh *shelf, gone func(*entry) bool) {
+// drop deletes some of a shard's rows.
+func (s *Service) drop(sh *shard, gone func(*entry) bool) {
 	kept := 0
 	for i := range sh.rows {
 		if e := &sh.rows[i]; gone(e) {
@@ -182,7 +182,7 @@ func (s *Service) drop(sh *shelf, gone func(*entry) bool) {
 func (s *Service) lose(keys []Key) {
 	for _, key := range keys {
 		delete(s.unreadable.keys, key)
-		sh := s.held(key.Shelf())
+		sh := s.held(key.Shard())
 		if at, ok := sh.search(key); ok {
 			sh.rows, sh.summedTo = slices.Delete(sh.rows, at, at+1), 0
 			s.Store.Delete(key)
@@ -198,12 +198,12 @@ func (s *Service) lose(keys []Key) {
 	}
 }
 
-// below returns the shelf whose rows add up to this source.
-func (s Source) below() Shelf {
+// below returns the shard whose rows add up to this source.
+func (s Source) below() Shard {
 	if s.Level == Block {
-		s.Slice = 0
+		s.MetricShard = 0
 	}
-	return Shelf(s)
+	return Shard(s)
 }
 
 // isOwn reports whether a row is of one of this node's processes.
@@ -211,29 +211,29 @@ func (s *Service) isOwn(e *entry) bool {
 	return e.Level == Process && (e.given || e.ID == s.Link.Self().ID)
 }
 
-// makes reports whether a row is this node's to supply, so that it keeps it even if it is no keeper.
+// makes reports whether a row is this node's to supply, so that it keeps it even if it is no replica.
 func (s *Service) makes(e *entry) bool {
 	if e.Level == Process || e.Level > Fleet {
 		return s.isOwn(e)
 	}
 	at, ok := s.locate(e.below())
-	return ok && s.shelves[at].first
+	return ok && s.shards[at].first
 }
 
-// cutoff returns the time by which a period must have ended for a shelf's keepers to share it and add it up.
+// cutoff returns the time by which a period must have ended for a shard's replicas to share it and add it up.
 // Each level waits a beat longer than the one below, so that on a calm day each sum is made once.
-func (s *Service) cutoff(name Shelf) int64 {
-	if name == AnswersShelf {
+func (s *Service) cutoff(name Shard) int64 {
+	if name == AnswersShard {
 		return s.answersCutoff()
 	}
 	return MinuteOf(s.Epochs, s.Epochs.At(s.Now.Wall-time.Duration(name.Level)*beat)).Start
 }
 
-// groupBatch is how many seconds' rows a group's keepers share at once. Meanwhile the shelves below have them too.
+// groupBatch is how many seconds' rows a group's replicas share at once. Meanwhile the shards below have them too.
 const groupBatch = 300
 
-// compared returns the cutoff up to which a shelf's keepers should have the same rows.
-func (s *Service) compared(name Shelf) int64 {
+// compared returns the cutoff up to which a shard's replicas should have the same rows.
+func (s *Service) compared(name Shard) int64 {
 	cutoff := s.cutoff(name)
 	if name.Level == Group {
 		cutoff -= (cutoff + 60*int64(name.ID.Region>>(32-groupBits))) % groupBatch // Groups take turns.

@@ -68,11 +68,11 @@ func TestTotalsThatStartAgainCountWhatARestartMayHaveLost(t *testing.T) {
 		earlier int
 		omitted float64
 	}{
-		"a crash":           {nil, time.Now().Add(-140 * time.Second), 30, 18},
-		"a damaged bequest": {state[:len(state)-2], time.Now().Add(-140 * time.Second), 30, 18},
-		"a week away":       {nil, time.Now().Add(-7 * 24 * time.Hour), 400, 358},
-		"an empty disk":     {nil, time.Time{}, 30, 6},
-		"a new fleet":       {nil, time.Time{}, 0, 0},
+		"a crash":                   {nil, time.Now().Add(-140 * time.Second), 30, 18},
+		"a damaged stop checkpoint": {state[:len(state)-2], time.Now().Add(-140 * time.Second), 30, 18},
+		"a week away":               {nil, time.Now().Add(-7 * 24 * time.Hour), 400, 358},
+		"an empty disk":             {nil, time.Time{}, 30, 6},
+		"a new fleet":               {nil, time.Time{}, 0, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := running(ones(c.earlier + 2)...)

@@ -17,26 +17,26 @@ const (
 	StopEpochs = 6
 	// stopMisses is how many of a majority's totals must lack it first. After a cut, word of a restart needs that long to get round.
 	stopMisses = 3
-	// A region of up to wholeRegion nodes is one block, since its nodes are told all of its roll. The blocks of a
-	// larger one have up to blockSize nodes on average. That makes each a cluster of the tree: eight cells of up to 20.
-	wholeRegion, blockSize = 1024, 21<<3 - 1
-	// maxEntries bounds a block with its tombstones. It is an hour of 2% taking new names in each epoch.
+	// A region of up to wholeRegion nodes is one shard, since its nodes are told all of its roll. The shards of a
+	// larger one have up to shardSize nodes on average. That makes each a cluster of the tree: eight cells of up to 20.
+	wholeRegion, shardSize = 1024, 21<<3 - 1
+	// maxEntries bounds a shard with its tombstones. It is an hour of 2% taking new names in each epoch.
 	maxEntries = 16_384
 )
 
-// BlockDepth returns how many leading id bits the nodes of a block share, in a region of some size.
-func BlockDepth(size int) (depth int) {
+// ShardDepth returns how many leading id bits the nodes of a shard share, in a region of some size.
+func ShardDepth(size int) (depth int) {
 	if size <= wholeRegion {
 		return ident.RegionDepth
 	}
-	for ; size > blockSize; size /= 2 {
+	for ; size > shardSize; size /= 2 {
 		depth++
 	}
 	return depth
 }
 
-// block is a copy of the entries of one cluster of nodes.
-type block struct {
+// shard is a copy of the entries of one cluster of nodes.
+type shard struct {
 	prefix ident.Prefix
 	epochs clock.Epochs
 	// entries are in order of key. None is stamped before the horizon, so an old disk cannot revive a node whose tombstone has gone.
@@ -50,11 +50,11 @@ type block struct {
 	changes int
 }
 
-func (b *block) find(key roll.Key) (int, bool) {
+func (b *shard) find(key roll.Key) (int, bool) {
 	return sort.Find(len(b.entries), func(i int) int { return cmp.Compare(key, b.entries[i].key) })
 }
 
-func (b *block) get(key roll.Key) (e entry, found bool) {
+func (b *shard) get(key roll.Key) (e entry, found bool) {
 	at, found := b.find(key)
 	if found {
 		e = b.entries[at]
@@ -62,12 +62,12 @@ func (b *block) get(key roll.Key) (e entry, found bool) {
 	return e, found
 }
 
-func (b *block) has(key roll.Key) bool {
+func (b *shard) has(key roll.Key) bool {
 	return b.prefix.Has(ident.ID{Region: b.prefix.First().Region, Node: uint64(key)})
 }
 
 // put joins an entry, and returns the result. If the two differed in some detail, it says which of them was behind.
-func (b *block) put(e entry, d detail) (held *entry, learned, outdated bool) {
+func (b *shard) put(e entry, d detail) (held *entry, learned, outdated bool) {
 	at, found := b.find(e.key)
 	if !found && (e.stamp < b.horizon || !b.has(e.key) || len(b.entries) >= maxEntries) {
 		return nil, false, false
@@ -100,7 +100,7 @@ func (e *entry) keepMisses(source *entry) {
 
 // sighting returns what a key in one of an epoch's rolls proves. A counted node was up when the epoch opened,
 // though it may have stopped since and left its readings with a peer. One that sits out was up at the close, or has started since.
-func (b *block) sighting(key roll.Key, epoch int64) entry {
+func (b *shard) sighting(key roll.Key, epoch int64) entry {
 	opened := millis(b.epochs.Open(epoch))
 	e := entry{key: roll.KeyOf(ident.ID{Node: uint64(key)}, true), since: opened, stamp: opened + time.Millisecond}
 	if e.key != key {
@@ -109,16 +109,16 @@ func (b *block) sighting(key roll.Key, epoch int64) entry {
 	return e
 }
 
-func (b *block) closeOf(epoch int64) time.Duration { return millis(b.epochs.Close(epoch)) }
+func (b *shard) closeOf(epoch int64) time.Duration { return millis(b.epochs.Close(epoch)) }
 
 // epochOf returns the epoch of a stamp. A close belongs to the epoch that it ends.
-func (b *block) epochOf(stamp time.Duration) int64 { return b.epochs.At(stamp - 1) }
+func (b *shard) epochOf(stamp time.Duration) int64 { return b.epochs.At(stamp - 1) }
 
-func (b *block) firstEpoch(e *entry) int64 { return b.epochOf(e.since + time.Millisecond) }
+func (b *shard) firstEpoch(e *entry) int64 { return b.epochOf(e.since + time.Millisecond) }
 
 // age takes a majority's total of an epoch, whose roll has been sighted. Unless the copy is blind, it counts a miss for each stopped
 // node that the total lacks, and for each running one if limit is not zero. It buries those that have missed enough, and yields what is news.
-func (b *block) age(epoch int64, limit int32, blind bool, news func(e *entry)) {
+func (b *shard) age(epoch int64, limit int32, blind bool, news func(e *entry)) {
 	b.changes++
 	if epoch != b.aged+1 || limit == 0 {
 		b.watched = 0
@@ -150,7 +150,7 @@ func (b *block) age(epoch int64, limit int32, blind bool, news func(e *entry)) {
 
 // doubtStops takes the nodes that stopped before an epoch to be running, in a copy that has missed the restart of some.
 // Any copy that knows better undoes that.
-func (b *block) doubtStops(epoch int64) {
+func (b *shard) doubtStops(epoch int64) {
 	for i, s := range b.standings(epoch) {
 		if s == hasStopped {
 			b.entries[i].state, b.entries[i].missed, b.entries[i].stop = up, 0, stop{}
@@ -159,8 +159,8 @@ func (b *block) doubtStops(epoch int64) {
 	b.changes++
 }
 
-// leaveAll takes a total's word that every node which it expects in the block leaves after its epoch.
-func (b *block) leaveAll(epoch int64) {
+// leaveAll takes a total's word that every node which it expects in the shard leaves after its epoch.
+func (b *shard) leaveAll(epoch int64) {
 	for i, s := range b.standings(epoch) {
 		if e := &b.entries[i]; s.isExpected() {
 			last := b.sighting(e.key, epoch)
@@ -172,8 +172,8 @@ func (b *block) leaveAll(epoch int64) {
 }
 
 // prolong counts a miss for each node that is known to be silent, in a copy that does not age them.
-// So the count outlasts the disks of the block's own nodes. If the node is back, its later stamp undoes that.
-func (b *block) prolong() {
+// So the count outlasts the disks of the shard's own nodes. If the node is back, its later stamp undoes that.
+func (b *shard) prolong() {
 	for i := range b.entries {
 		b.entries[i].missed += int32(oneIf(b.entries[i].isSilent()))
 	}
@@ -182,7 +182,7 @@ func (b *block) prolong() {
 // forget buries members that have not been seen since an epoch opened, the longest silent first, until keep of that epoch's nodes are left.
 // If the whole region is absent, copies differ on who was last seen. They must all spare the same nodes, so keys decide.
 // With none to keep, its departed are forgotten too.
-func (b *block) forget(epoch int64, keep int, isAbsent bool, news func(e *entry)) {
+func (b *shard) forget(epoch int64, keep int, isAbsent bool, news func(e *entry)) {
 	var absent []*entry
 	all, spare := isAbsent && keep == 0, keep
 	for i, s := range b.standings(epoch + 1) {
@@ -211,7 +211,7 @@ func (b *block) forget(epoch int64, keep int, isAbsent bool, news func(e *entry)
 }
 
 // forgotten returns the tombstone of a node that an operator has forgotten, because an epoch's total lacks it.
-func (b *block) forgotten(key roll.Key, epoch int64) entry {
+func (b *shard) forgotten(key roll.Key, epoch int64) entry {
 	return entry{key: key, state: gone, stamp: b.closeOf(epoch - 1), until: b.closeOf(epoch), since: b.closeOf(epoch - 1)}
 }
 
@@ -219,11 +219,11 @@ func (b *block) forgotten(key roll.Key, epoch int64) entry {
 func remembers(epochs clock.Epochs) time.Duration { return max(time.Hour, 2*StopEpochs*epochs.Length) }
 
 // isExpired reports whether an entry no longer has any say in an epoch.
-func (b *block) isExpired(e *entry, epoch int64) bool {
+func (b *shard) isExpired(e *entry, epoch int64) bool {
 	return e.isTombstone() && e.stamp+remembers(b.epochs) < b.closeOf(epoch) && e.until < b.closeOf(epoch-StopEpochs)
 }
 
-func (b *block) expired(epoch int64) (n int) {
+func (b *shard) expired(epoch int64) (n int) {
 	for i := range b.entries {
 		if b.entries[i].isAwaitedStop() { // It holds the horizon back.
 			return 0
@@ -233,8 +233,8 @@ func (b *block) expired(epoch int64) (n int) {
 	return n
 }
 
-// expire moves the horizon past the tombstones that have expired, or all of them in a block that is nearly full. It never passes another entry.
-func (b *block) expire(epoch int64) {
+// expire moves the horizon past the tombstones that have expired, or all of them in a shard that is nearly full. It never passes another entry.
+func (b *shard) expire(epoch int64) {
 	crowded := len(b.entries) > maxEntries*7/8
 	last, bound := time.Duration(0), clock.Never
 	for i := range b.entries {
@@ -247,7 +247,7 @@ func (b *block) expire(epoch int64) {
 	b.trim(min(last, bound))
 }
 
-func (b *block) trim(horizon time.Duration) {
+func (b *shard) trim(horizon time.Duration) {
 	if horizon > b.horizon {
 		b.horizon = horizon
 		b.entries = slices.DeleteFunc(b.entries, func(e entry) bool { return e.stamp < horizon })
@@ -256,7 +256,7 @@ func (b *block) trim(horizon time.Duration) {
 }
 
 // undate makes whatever is dated after a time as old as can be. A clock that was ahead would otherwise outvote all later news.
-func (b *block) undate(after time.Duration) {
+func (b *shard) undate(after time.Duration) {
 	if b.horizon > after {
 		b.horizon = 0
 	}
@@ -282,13 +282,13 @@ func (e *entry) undate(after, oldest time.Duration) (changed bool) {
 	return changed
 }
 
-// bucket returns which of 2^bits equal parts of the block a key is in.
-func (b *block) bucket(key roll.Key, bits int) int {
+// bucket returns which of 2^bits equal parts of the shard a key is in.
+func (b *shard) bucket(key roll.Key, bits int) int {
 	return int(uint64(key) << b.prefix.Depth() >> (64 - bits))
 }
 
 // digests returns one for each bucket. They are equal for copies that agree in an epoch.
-func (b *block) digests(epoch int64, d detail, bits int) []uint32 {
+func (b *shard) digests(epoch int64, d detail, bits int) []uint32 {
 	// When a node joined matters only if it may have replaced one that stopped, or be one whose name is lost.
 	firstStop := cmp.Or(b.lackingSince, clock.Never)
 	for i := range b.entries {

@@ -27,7 +27,7 @@ func (n *network) flood(to *end) int { return n.floodWith(to, KindState) }
 func (n *network) floodWith(to *end, kind Kind) (sent int) {
 	for ; n.a.Send(to.self, kind, nil); sent++ {
 		n.a.Flush()
-		n.a.allowance.unheard = 0
+		n.a.rateLimiter.unheard = 0
 	}
 	return sent
 }
@@ -84,7 +84,7 @@ func TestANodeThatIsNotAcknowledgedSoonHasOnlyItsReserveAndOneAcknowledgementEnd
 	}
 }
 
-func TestNoNumberOfSilentPeersDrawsMoreThanTheAllowance(t *testing.T) {
+func TestNoNumberOfSilentPeersDrawsMoreThanTheRateLimit(t *testing.T) {
 	const lasts = 20 * time.Second
 	for _, peers := range []int{10, 200} {
 		n := newNetwork(t, ipv4)
@@ -278,7 +278,7 @@ func TestANodeWithNothingLeftStillAcknowledgesAndFillsWaitingDatagrams(t *testin
 	}
 	n.a.Flush()
 	if len(n.sent) != 1 || n.flood(n.b) != 0 {
-		t.Errorf("one datagram's allowance paid for %d, or is not spent", len(n.sent))
+		t.Errorf("the budget of one datagram paid for %d, or is not spent", len(n.sent))
 	}
 }
 

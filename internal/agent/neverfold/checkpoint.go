@@ -9,35 +9,35 @@ import (
 	"peerstat/internal/figures/summary"
 )
 
-// A note has the samples, which only peers that stay up would bring back. For each full metric it then has
+// A checkpoint has the samples, which only peers that stay up would bring back. For each full metric it then has
 // the series that the node knows of, so that its next process takes no new ones while it reads the history.
 
-const noteFormat, hashSize = 1, 8
+const checkpointFormat, hashSize = 1, 8
 
-// Note returns what the node's next process should Recall, or nil if that has not changed since the last call.
-func (g *Guard) Note(now time.Duration) []byte {
+// Checkpoint returns what the node's next process should Recall, or nil if that has not changed since the last call.
+func (g *Guard) Checkpoint(now time.Duration) []byte {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.advance(now); g.all == g.saved && !g.hasListed {
 		return nil
 	}
 	g.saved, g.hasListed = g.all, false
-	note := wire.AppendBytes([]byte{noteFormat}, string(g.all))
+	checkpoint := wire.AppendBytes([]byte{checkpointFormat}, string(g.all))
 	for key, m := range g.metrics {
 		if m.overflow != nil && m.listed != nil {
-			note = wire.AppendInt(wire.AppendBytes(append(note, byte(key.Kind)), key.Name), hashSize*len(m.listed))
+			checkpoint = wire.AppendInt(wire.AppendBytes(append(checkpoint, byte(key.Kind)), key.Name), hashSize*len(m.listed))
 			for _, hash := range m.listed {
-				note = binary.BigEndian.AppendUint64(note, hash)
+				checkpoint = binary.BigEndian.AppendUint64(checkpoint, hash)
 			}
 		}
 	}
-	return note
+	return checkpoint
 }
 
-// Recall takes an earlier process's note, of any age, in a fleet of so many nodes. It ignores what it cannot read.
-func (g *Guard) Recall(now time.Duration, note []byte, nodes int) {
-	r := wire.NewReader(note)
-	if r.Byte() != noteFormat {
+// Recall takes an earlier process's checkpoint, of any age, in a fleet of so many nodes. It ignores what it cannot read.
+func (g *Guard) Recall(now time.Duration, checkpoint []byte, nodes int) {
+	r := wire.NewReader(checkpoint)
+	if r.Byte() != checkpointFormat {
 		return
 	}
 	g.Hear(now, summary.Samples(r.Bytes(r.Len())), nodes)

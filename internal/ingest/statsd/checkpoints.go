@@ -9,7 +9,7 @@ import (
 	"peerstat/internal/ingest/growth"
 )
 
-const noteFormat = 1
+const checkpointFormat = 1
 
 func carry(c *growth.Codec, series *[]fedSeries) {
 	growth.List(c, series, func(s *fedSeries) {
@@ -18,12 +18,12 @@ func carry(c *growth.Codec, series *[]fedSeries) {
 	})
 }
 
-// Notes delivers what should be kept for Recall, at most once an epoch. It is closed when Run returns.
-func (l *Listener) Notes() <-chan []byte { return l.notes }
+// Checkpoints delivers what should be kept for Recall, at most once an epoch. It is closed when Run returns.
+func (l *Listener) Checkpoints() <-chan []byte { return l.checkpoints }
 
-// renewNote delivers the recurring series, if they have changed.
-func (l *Listener) renewNote(f *fed) {
-	if !f.unnoted {
+// renewCheckpoint delivers the recurring series, if they have changed.
+func (l *Listener) renewCheckpoint(f *fed) {
+	if !f.needsCheckpoint {
 		return
 	}
 	var recurring []fedSeries
@@ -32,17 +32,17 @@ func (l *Listener) renewNote(f *fed) {
 			recurring = append(recurring, id)
 		}
 	}
-	c := growth.Codec{Out: []byte{noteFormat}}
+	c := growth.Codec{Out: []byte{checkpointFormat}}
 	carry(&c, &recurring)
-	l.notes.Put(c.Out)
-	f.unnoted, l.noted = false, f.epoch
+	l.checkpoints.Put(c.Out)
+	f.needsCheckpoint, l.checkpointedEpoch = false, f.epoch
 }
 
-// Recall expects the series in an earlier process's note, as if they had been set in the last epoch. It comes before Run.
-// A note of any age will do, since it can only flag.
-func (l *Listener) Recall(note []byte) {
-	c := growth.Codec{In: wire.NewReader(note)}
-	if c.In.Byte() != noteFormat {
+// Recall expects the series in an earlier process's checkpoint, as if they had been set in the last epoch. It comes before Run.
+// A checkpoint of any age will do, since it can only flag.
+func (l *Listener) Recall(checkpoint []byte) {
+	c := growth.Codec{In: wire.NewReader(checkpoint)}
+	if c.In.Byte() != checkpointFormat {
 		return
 	}
 	var recurring []fedSeries

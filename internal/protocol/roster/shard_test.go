@@ -31,8 +31,8 @@ func anyEntry(random *rand.Rand, keys int) entry {
 	return e
 }
 
-func newBlock() *block {
-	return &block{prefix: ident.ID{}.Prefix(ident.RegionDepth), epochs: testEpochs}
+func newShard() *shard {
+	return &shard{prefix: ident.ID{}.Prefix(ident.RegionDepth), epochs: testEpochs}
 }
 
 func TestJoiningIsCommutativeAssociativeAndIdempotent(t *testing.T) {
@@ -66,7 +66,7 @@ func TestTheOrderOfNewsDoesNotMatter(t *testing.T) {
 		for i := range news {
 			news[i] = anyEntry(random, 6)
 		}
-		a, b := newBlock(), newBlock()
+		a, b := newShard(), newShard()
 		for _, e := range news {
 			a.put(e, 0)
 		}
@@ -86,7 +86,7 @@ func TestTheOrderOfNewsDoesNotMatter(t *testing.T) {
 }
 
 func TestAStopAndTheNextStartOutlastLaterNews(t *testing.T) {
-	witness, newcomer := newBlock(), newBlock()
+	witness, newcomer := newShard(), newShard()
 	for i, s := range []state{up, stopped, up, up} {
 		witness.put(entry{key: 2, state: s, stamp: time.Duration(i+1) * time.Minute}, 0)
 	}
@@ -97,9 +97,9 @@ func TestAStopAndTheNextStartOutlastLaterNews(t *testing.T) {
 	}
 }
 
-// story plays epochs on one block. Its nodes are named by letters.
+// story plays epochs on one shard. Its nodes are named by letters.
 type story struct {
-	*block
+	*shard
 	t     *testing.T
 	epoch int64
 }
@@ -108,7 +108,7 @@ func keyOf(node rune) roll.Key { return roll.Key(2 * node) }
 
 // tell begins with an epoch that counts some nodes.
 func tell(t *testing.T, nodes string) *story {
-	s := &story{newBlock(), t, 100}
+	s := &story{newShard(), t, 100}
 	return s.pass(1, nodes)
 }
 
@@ -208,9 +208,9 @@ func TestAnOrderForgetsTheLongestSilentFirst(t *testing.T) {
 	}
 }
 
-func TestBlocksAreClustersOfTheTree(t *testing.T) {
+func TestShardsAreClustersOfTheTree(t *testing.T) {
 	for size, want := range map[int]int{1: 0, 1024: 0, 1025: 3, 1343: 3, 1344: 4, 40_000: 8} {
-		if got := BlockDepth(size); got != want {
+		if got := ShardDepth(size); got != want {
 			t.Errorf("a region of %d has depth %d, want %d", size, got, want)
 		}
 	}
@@ -218,7 +218,7 @@ func TestBlocksAreClustersOfTheTree(t *testing.T) {
 
 func TestNodesFirstSeenInTheEpochOfTheirStopDoNotReplaceEachOther(t *testing.T) {
 	const epoch, nodes = 5, 10
-	b := newBlock()
+	b := newShard()
 	for i := range nodes {
 		e := b.sighting(roll.KeyOf(ident.ID{Node: uint64(i+1) << 8}, true), epoch)
 		if e.state = stopped; i == 0 {
@@ -239,7 +239,7 @@ func TestANodeThatIsHeardOfLateAgesFromItsLastSighting(t *testing.T) {
 }
 
 func TestAnyCopyKeepsTheMissesThatCameAfterALateSighting(t *testing.T) {
-	home := newBlock()
+	home := newShard()
 	home.put(home.sighting(2, 1), 0)
 	for epoch := int64(10); epoch < 15; epoch++ {
 		home.age(epoch, 100, false, func(*entry) {})
@@ -247,9 +247,9 @@ func TestAnyCopyKeepsTheMissesThatCameAfterALateSighting(t *testing.T) {
 	silent := readEntries(wire.NewReader(appendEntries(nil, home.entries, false)))[0]
 	for seenIn, want := range map[int64]int32{9: 5, 10: 0} {
 		for _, news := range [][]entry{{silent, home.sighting(2, seenIn)}, {home.sighting(2, seenIn), silent}} {
-			keeper := newBlock()
-			keeper.put(news[0], 0)
-			if held, _, _ := keeper.put(news[1], 0); held.missed != want {
+			replica := newShard()
+			replica.put(news[0], 0)
+			if held, _, _ := replica.put(news[1], 0); held.missed != want {
 				t.Errorf("with a sighting in epoch %d it is %+v", seenIn, *held)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"peerstat/internal/figures/query"
 )
 
-// stateFormat begins a bequest. One of another format is ignored, and its epochs count as omitted.
+// stateFormat begins a stop checkpoint. One of another format is ignored, and its epochs count as omitted.
 const stateFormat = 3
 
 // Totals is the running totals of an agent's pages. A process passes them on to the next, which carries on from them.
@@ -30,9 +30,9 @@ func (k Totals) State() []byte {
 	defer ts.scrapers.mu.Unlock()
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	if ts.scrapers.notes != nil {
-		close(ts.scrapers.notes)
-		ts.scrapers.notes = nil
+	if ts.scrapers.checkpoints != nil {
+		close(ts.scrapers.checkpoints)
+		ts.scrapers.checkpoints = nil
 	}
 	if len(ts.followed) == 0 {
 		return nil
@@ -54,11 +54,11 @@ func (k Totals) State() []byte {
 // One may lie in another folder. If Prometheus saw the totals start again, and a later process went on from there, it would count them all twice.
 func (k Totals) Withhold(life time.Duration) { k.totals.withheldUntil = time.Now().Add(life) }
 
-// Notes delivers what should be kept for Recall. It is called before any page is served, and State closes it.
-func (k Totals) Notes() <-chan []byte { return k.totals.scrapers.notes }
+// Checkpoints delivers what should be kept for Recall. It is called before any page is served, and State closes it.
+func (k Totals) Checkpoints() <-chan []byte { return k.totals.scrapers.checkpoints }
 
-// Recall takes an earlier process's note of who was scraping it. It comes before Resume, whose list is better.
-func (k Totals) Recall(note []byte) { k.totals.scrapers.recall(note) }
+// Recall takes an earlier process's checkpoint of who was scraping it. It comes before Resume, whose list is better.
+func (k Totals) Recall(checkpoint []byte) { k.totals.scrapers.recall(checkpoint) }
 
 // Resume takes an earlier process's State, which may be nil, and a time at which that ran, which may be zero.
 // It is called before any page is served.

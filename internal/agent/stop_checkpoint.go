@@ -13,32 +13,34 @@ import (
 	"peerstat/internal/host/store"
 )
 
-// A bequest is what a feeder leaves at a clean stop for the node's next process, such as the running totals that it has counted up to.
+// A stop checkpoint is what a feeder leaves at a clean stop for the node's next process, such as the running totals that it has counted up to.
 // It would count them twice if it reached any later process. So it is deleted when it is read, it is good only
 // for a restart that is too quick for another process to have run between, and a copy from a backup is ignored.
 
 const (
-	// A bequest is good for bequestEpochs, and at least for quickRestart.
-	bequestEpochs = 2
-	quickRestart  = 3 * time.Second
-	// bequestWait is how long a stop waits for the disk.
-	bequestWait = 300 * time.Millisecond
-	// stampName is an empty file whose change time is the bequest's date. No copy can have that time.
+	// A stop checkpoint is good for stopCheckpointEpochs, and at least for quickRestart.
+	stopCheckpointEpochs = 2
+	quickRestart         = 3 * time.Second
+	// checkpointWait is how long a stop waits for the disk.
+	checkpointWait = 300 * time.Millisecond
+	// stampName is an empty file whose change time is the stop checkpoint's date. No copy can have that time.
 	stampName = "stamp"
 )
 
-// BequestLife is for how long after a stop its bequests may be taken.
-func (a *Agent) BequestLife() time.Duration { return max(bequestEpochs*a.cfg.Epoch, quickRestart) }
+// StopCheckpointLife is for how long after a stop its checkpoints may be taken.
+func (a *Agent) StopCheckpointLife() time.Duration {
+	return max(stopCheckpointEpochs*a.cfg.Epoch, quickRestart)
+}
 
-// Bequeath saves a feeder's state for the next process, if the node has a folder.
-func (a *Agent) Bequeath(feeder string, state []byte) {
-	if a.keeper.dir == "" || len(state) == 0 {
+// SaveStopCheckpoint saves a feeder's state for the next process, if the node has a folder.
+func (a *Agent) SaveStopCheckpoint(feeder string, state []byte) {
+	if a.saver.dir == "" || len(state) == 0 {
 		return
 	}
 	saved := make(chan struct{})
 	go func() {
 		defer close(saved)
-		dir := filepath.Join(a.keeper.dir, feeder)
+		dir := filepath.Join(a.saver.dir, feeder)
 		stampPath := filepath.Join(dir, stampName)
 		var folder, stamp unix.Stat_t
 		err := errors.Join(os.MkdirAll(dir, 0o700), unix.Stat(dir, &folder), os.WriteFile(stampPath, nil, 0o600), unix.Stat(stampPath, &stamp))
@@ -50,15 +52,15 @@ func (a *Agent) Bequeath(feeder string, state []byte) {
 			a.log.Warn("the next process will start its running totals afresh", "feeder", feeder, "error", err)
 		}
 	}()
-	awaitClose(saved, bequestWait)
+	awaitClose(saved, checkpointWait)
 }
 
-// Inherit returns what the last process bequeathed to a feeder, or nil.
-func (a *Agent) Inherit(feeder string) []byte {
-	if a.keeper.dir == "" {
+// TakeStopCheckpoint returns what the last process saved for a feeder at its stop, or nil.
+func (a *Agent) TakeStopCheckpoint(feeder string) []byte {
+	if a.saver.dir == "" {
 		return nil
 	}
-	dir := filepath.Join(a.keeper.dir, feeder)
+	dir := filepath.Join(a.saver.dir, feeder)
 	var folder, file, stamp unix.Stat_t
 	statErr := errors.Join(unix.Stat(dir, &folder), unix.Stat(filepath.Join(dir, store.FileName), &file))
 	hasStamp := unix.Stat(filepath.Join(dir, stampName), &stamp) == nil
@@ -73,12 +75,12 @@ func (a *Agent) Inherit(feeder string) []byte {
 	inode, saved := r.Uvarint(), time.Unix(0, r.Varint())
 	isUnchanged := stamp.Ctim.Nano() == saved.UnixNano()
 	if !hasStamp { // The last release made none.
-		isUnchanged = time.Unix(file.Ctim.Unix()).Sub(saved) < bequestWait
+		isUnchanged = time.Unix(file.Ctim.Unix()).Sub(saved) < checkpointWait
 	}
-	// The last release leaves alone the bequests that it does not know.
-	isPassedOver := hasStamp && store.IsOfEarlierRelease(a.keeper.dir, a.owner())
+	// The last release leaves alone the stop checkpoints that it does not know.
+	isPassedOver := hasStamp && store.IsOfEarlierRelease(a.saver.dir, a.owner())
 	isOriginal, age := inode == folder.Ino && isUnchanged, time.Since(saved)
-	if !isOriginal || isPassedOver || age < 0 || age > a.BequestLife() {
+	if !isOriginal || isPassedOver || age < 0 || age > a.StopCheckpointLife() {
 		a.log.Info("the saved running totals are too old or a copy, so they start afresh", "feeder", feeder, "age", age.Round(time.Millisecond))
 		return nil
 	}

@@ -1,6 +1,6 @@
 package otlp
 
-// This file lets the receiver outlast a crash. Each write carries a memo, which the agent logs with it: the deltas
+// This file lets the receiver outlast a crash. Each write carries a batch checkpoint, which the agent logs with it: the deltas
 // and running totals that it has taken, and what each series that it has touched still has waiting for later epochs.
 
 import (
@@ -16,17 +16,17 @@ import (
 	"peerstat/internal/ingest/growth"
 )
 
-// The first byte of a memo.
-const plainMemo, deflatedMemo = 5, 6
+// The first byte of a batch checkpoint.
+const plainCheckpoint, deflatedCheckpoint = 5, 6
 
-type memo struct {
+type batchCheckpoint struct {
 	at time.Duration
 	// prints are the new deltas' fingerprints, and latest is the latest date of any.
 	prints []uint64
 	latest time.Duration
 	debts  []debt
 	bases  []base
-	// choices is a hash of the receiver's, in a memo that has bases. Earlier releases wrote none.
+	// choices is a hash of the receiver's, in a batch checkpoint that has bases. Earlier releases wrote none.
 	choices uint64
 }
 
@@ -45,8 +45,8 @@ type base struct {
 	growth.Total
 }
 
-// carry takes the memo's items, and calls pause after each.
-func (m *memo) carry(c *growth.Codec, pause func()) {
+// carry takes the batch checkpoint's items, and calls pause after each.
+func (m *batchCheckpoint) carry(c *growth.Codec, pause func()) {
 	c.Times(&m.at, &m.latest)
 	growth.List(c, &m.prints, func(hash *uint64) { growth.Number(c, hash) })
 	growth.List(c, &m.debts, func(d *debt) {
@@ -79,12 +79,12 @@ func (m *memo) carry(c *growth.Codec, pause func()) {
 	}
 }
 
-// encode compresses a large memo as it goes. Its labels repeat, and the log holds several copies of it for a moment.
-func (m *memo) encode() []byte {
+// encode compresses a large batch checkpoint as it goes. Its labels repeat, and the log holds several copies of it for a moment.
+func (m *batchCheckpoint) encode() []byte {
 	const piece = 256 << 10
 	c := growth.Codec{Out: make([]byte, 0, min(32+10*len(m.prints)+32*len(m.bases), piece+1<<10))}
 	var deflater *flate.Writer
-	deflated := bytes.NewBuffer([]byte{deflatedMemo})
+	deflated := bytes.NewBuffer([]byte{deflatedCheckpoint})
 	m.carry(&c, func() {
 		if len(c.Out) < piece {
 			return
@@ -96,22 +96,22 @@ func (m *memo) encode() []byte {
 		c.Out = c.Out[:0]
 	})
 	if deflater == nil {
-		return append([]byte{plainMemo}, c.Out...)
+		return append([]byte{plainCheckpoint}, c.Out...)
 	}
 	_, _ = deflater.Write(c.Out)
 	_ = deflater.Close()
 	return deflated.Bytes()
 }
 
-func decodeMemo(encoded []byte) (m memo, ok bool) {
+func decodeBatchCheckpoint(encoded []byte) (m batchCheckpoint, ok bool) {
 	r := wire.NewReader(encoded)
 	format, plain := r.Byte(), r.Rest()
-	if format == deflatedMemo {
+	if format == deflatedCheckpoint {
 		plain, _ = io.ReadAll(flate.NewReader(bytes.NewReader(plain))) // The fields are then cut short.
 	}
 	c := growth.Codec{In: wire.NewReader(plain)}
 	m.carry(&c, func() {})
-	return m, c.In.Err() == nil && (format == plainMemo || format == deflatedMemo)
+	return m, c.In.Err() == nil && (format == plainCheckpoint || format == deflatedCheckpoint)
 }
 
 // noteTotal follows each new point of a cumulative series. If this process has no base for it but the last one had, the growth
@@ -134,15 +134,15 @@ func (e *export) noteTotal(r *reading, verdict growth.Verdict) (owed bool) {
 	buckets, rose := p.Buckets.Since(last.Buckets)
 	if owed = known && verdict == growth.Unbased && rose && p.Value > last.Value && p.At-last.at <= maxSpan; owed {
 		gap := piece{Total: growth.Total{Value: p.Value - last.Value, Buckets: buckets, Sum: p.Sum - last.Sum}, from: last.at, to: p.At}
-		resumes := (e.now + r.resource.sender.notedInterval).Truncate(e.cfg.Epoch) // with the next report
+		resumes := (e.now + r.resource.sender.checkpointedInterval).Truncate(e.cfg.Epoch) // with the next report
 		e.owe(r.ref, gap.delayed(resumes-e.now))
 	}
 	switch {
 	case p.Start == 0: // Nothing would tell its total from another process's.
 	case verdict == growth.Doubted:
-		e.memo.bases = append(e.memo.bases, base{id: p.ID})
+		e.batchCheckpoint.bases = append(e.batchCheckpoint.bases, base{id: p.ID})
 	default:
-		e.memo.bases = append(e.memo.bases, base{p.ID, p.At, p.Total})
+		e.batchCheckpoint.bases = append(e.batchCheckpoint.bases, base{p.ID, p.At, p.Total})
 	}
 	return owed
 }
@@ -153,7 +153,7 @@ func (e *export) noteTotal(r *reading, verdict growth.Verdict) (owed bool) {
 func (e *export) lastWithout(r *reading) (at time.Duration, isNew bool) {
 	p, from, left := r.point, r.resource.sender, &e.inherited
 	others, ok := left.carriedOn[senderMetric{from.id, r.Key}]
-	if !ok && !e.noted.has(from.service, r.Key) {
+	if !ok && !e.checkpointed.has(from.service, r.Key) {
 		others, ok = left.carriedOn[senderMetric{sender: from.id}]
 	}
 	if !ok || p.Start == 0 || !isAbout(others.to, p.At) || e.table.MayHaveForgotten(growth.Point{ID: p.ID, At: p.Start}) {
@@ -189,21 +189,21 @@ func (e entry) noteWaiting(s *series) {
 		e.debts++
 		s.debt, d.number = e.debts, e.debts
 	}
-	e.memo.debts = append(e.memo.debts, d)
+	e.batchCheckpoint.debts = append(e.batchCheckpoint.debts, d)
 }
 
-// attachMemo puts what has been noted into the write.
-func (e entry) attachMemo() {
-	if encoded := e.takeMemo(); encoded != nil {
-		e.write.Memo = encoded
+// attachBatchCheckpoint puts what has been noted into the write.
+func (e entry) attachBatchCheckpoint() {
+	if encoded := e.takeBatchCheckpoint(); encoded != nil {
+		e.write.BatchCheckpoint = encoded
 	}
 }
 
-// takeMemo returns what has been noted since the last call, or nil.
-func (e entry) takeMemo() (encoded []byte) {
-	if m := e.memo; len(m.prints)+len(m.debts)+len(m.bases) > 0 {
+// takeBatchCheckpoint returns what has been noted since the last call, or nil.
+func (e entry) takeBatchCheckpoint() (encoded []byte) {
+	if m := e.batchCheckpoint; len(m.prints)+len(m.debts)+len(m.bases) > 0 {
 		m.at, m.choices = e.now, e.choicesHash()
-		encoded, *m = m.encode(), memo{}
+		encoded, *m = m.encode(), batchCheckpoint{}
 	}
 	return encoded
 }
@@ -227,8 +227,8 @@ type inheritance struct {
 
 // Log is the agent's write log.
 type Log interface {
-	// Memos returns those that earlier processes logged, of which the last so many are current.
-	Memos() (all [][]byte, current int)
+	// BatchCheckpoints returns those that earlier processes logged, of which the last so many are current.
+	BatchCheckpoints() (all [][]byte, current int)
 	// LostWrites reports whether damage may have taken some of those processes' writes.
 	LostWrites() bool
 	// LogIsBehind reports whether the node has counted more since then, once that is known.
@@ -240,14 +240,14 @@ type Log interface {
 
 // Recover takes what earlier processes logged. Call it after Resume and Recall. The growth that they had waiting is owed.
 func (r *Receiver) Recover(log Log) {
-	memos, current := log.Memos()
+	batchCheckpoints, current := log.BatchCheckpoints()
 	r.log, r.inherited = log, inheritance{bases: map[uint64]base{}, steady: map[uint64]bool{}, carriedOn: map[senderMetric]piece{}, isUnchecked: true, recovered: r.now()}
 	if log.LostWrites() { // A point may have been dated ahead.
 		r.inherited.doubtedUntil = r.now() + 2*growth.MaxAge
 	}
 	choices, chosenAlike := r.choicesHash(), map[uint64]bool{}
-	for i, encoded := range memos {
-		m, ok := decodeMemo(encoded)
+	for i, encoded := range batchCheckpoints {
+		m, ok := decodeBatchCheckpoint(encoded)
 		if !ok { // It may have paid any debt, and moved any base.
 			clear(r.owed)
 			clear(r.inherited.bases)
@@ -262,13 +262,13 @@ func (r *Receiver) Recover(log Log) {
 			r.table.Skip(b.id, max(m.at, b.at))
 			r.inherited.steady[b.id] = chosenAlike[b.id] && m.choices == choices
 			chosenAlike[b.id] = m.choices == choices
-			if delete(r.inherited.bases, b.id); b.at != 0 && i >= len(memos)-current && !r.table.Knows(b.id) {
+			if delete(r.inherited.bases, b.id); b.at != 0 && i >= len(batchCheckpoints)-current && !r.table.Knows(b.id) {
 				r.inherited.bases[b.id] = b
 			}
 		}
 		for _, d := range m.debts {
 			r.debts = max(r.debts, d.number)
-			if delete(r.owed, d.number); len(d.growth) > 0 && i >= len(memos)-current {
+			if delete(r.owed, d.number); len(d.growth) > 0 && i >= len(batchCheckpoints)-current {
 				r.owed[d.number] = d
 			}
 		}
@@ -291,7 +291,7 @@ func (r *Receiver) checkInherited() bool {
 		clear(r.senders)
 		clear(r.origins)
 		r.since, r.table, r.size, r.resumed = left.recovered, growth.NewTable(tableRoom), 0, false
-		r.expectNoted()
+		r.expectCheckpointed()
 	}
 	return known
 }

@@ -8,17 +8,17 @@ import (
 // Lane names one of an epoch's aggregations. Each has a root of its own.
 type Lane uint8
 
-// Headline is the lane whose total goes to every node. All other lanes are stripes.
+// Headline is the lane whose total goes to every node. All other lanes are series shards.
 const Headline Lane = 0
 
-// MaxStripes is the most stripes that an epoch's series are split into.
-const MaxStripes = 64
+// MaxSeriesShards is the most series shards that an epoch's series are split into.
+const MaxSeriesShards = 64
 
-// Stripe returns the lane of stripe i of n, where n is a power of two. Splits into
-// different numbers of stripes share no lane, so their parts cannot be mixed.
-func Stripe(i, n int) Lane { return Lane(n + i) }
+// SeriesShard returns the lane of series shard i of n, where n is a power of two. Splits into
+// different numbers of shards share no lane, so their parts cannot be mixed.
+func SeriesShard(i, n int) Lane { return Lane(n + i) }
 
-// Outline is what every node learns of a stripe's total: whom it counts, and the names of its figures.
+// Outline is what every node learns of a series shard's total: whom it counts, and the names of its figures.
 type Outline struct {
 	Epoch       int64
 	Lane        Lane
@@ -27,7 +27,7 @@ type Outline struct {
 	// Layers are the digests of the summaries that add up to the total, the first and then each
 	// revision. Add them in this order with summary.Extend.
 	Layers []uint64
-	// Recount differs between outlines that were counted afresh. Their layers may be the same, and their holders not.
+	// Recount differs between outlines that were counted afresh. Their layers may be the same, and their replicas not.
 	Recount int
 	// Size is the bytes of all the layers, and Largest those of the largest.
 	Size, Largest int
@@ -38,7 +38,7 @@ type Outline struct {
 	Remote bool
 }
 
-// Layer is the figures that a root has added to a stripe's total.
+// Layer is the figures that a root has added to a series shard's total.
 type Layer struct {
 	Epoch int64
 	Lane  Lane
@@ -47,13 +47,13 @@ type Layer struct {
 	Encoded []byte
 }
 
-// Striper is an Engine that also aggregates stripes. End ends them with their epoch.
-type Striper interface {
-	// BeginStripe is Begin for a stripe. It may come late, even after the close.
-	BeginStripe(r Round, lane Lane)
-	// CloseStripe is Close for a stripe. A counted node with no series in it hands over a summary with no metrics.
-	CloseStripe(epoch int64, lane Lane, own *summary.Summary)
-	// Recount says that one of a stripe's layers cannot be fetched. The stripe is collected afresh if the way to it has gone.
+// Sharder is an Engine that also aggregates series shards. End ends them with their epoch.
+type Sharder interface {
+	// BeginSeriesShard is Begin for a series shard. It may come late, even after the close.
+	BeginSeriesShard(r Round, lane Lane)
+	// CloseSeriesShard is Close for a series shard. A counted node with no series in it hands over a summary with no metrics.
+	CloseSeriesShard(epoch int64, lane Lane, own *summary.Summary)
+	// Recount says that one of a series shard's layers cannot be fetched. The shard is collected afresh if the way to it has gone.
 	Recount(epoch int64, lane Lane)
 }
 

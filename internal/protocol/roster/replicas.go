@@ -16,12 +16,12 @@ import (
 	"peerstat/internal/protocol/member"
 )
 
-// In a fleet that is not small, four nodes keep a block with its labels. Each is whichever running node is nearest to a point.
-// The first point is in the block, and its node is the steward, which keeps the others up to date. Those are abroad, and do so for
-// each other while the block's region is absent.
+// In a fleet that is not small, four nodes keep a shard with its labels. Each is whichever running node is nearest to a point.
+// The first point is in the shard, and its node is the primary, which keeps the others up to date. Those are abroad, and do so for
+// each other while the shard's region is absent.
 const (
-	keepers = 4
-	// pushEpochs is the longest gap between pushes, and so how long a new keeper may be without its copy.
+	replicas = 4
+	// pushEpochs is the longest gap between pushes, and so how long a new replica may be without its copy.
 	pushEpochs = 6
 	// keptEpochs is how long a copy outlasts the last push to it.
 	keptEpochs = 5 * pushEpochs
@@ -43,9 +43,9 @@ type pushed struct {
 	points []ident.ID
 }
 
-// points returns where a block's keepers are, the steward first. The others are in the regions that a lot
+// points returns where a shard's replicas are, the primary first. The others are in the regions that a lot
 // prefers among those in reach. It favours large regions, so each node is as likely to be drawn.
-// In a wide fleet a region of one block has them in its neighbours, among those that the node knows or a full total has.
+// In a wide fleet a region of one shard has them in its neighbours, among those that the node knows or a full total has.
 func (r *Roster) points(p ident.Prefix, present ...uint32) []ident.ID {
 	first := p.First()
 	draw := lot.Draw{Epoch: int64(ident.Mix(first.Node, uint64(first.Region), uint64(p.Depth())) >> 1)}
@@ -62,13 +62,13 @@ func (r *Roster) points(p ident.Prefix, present ...uint32) []ident.ID {
 		}
 	}
 	points := []ident.ID{{Region: r.host.Contacts.Lender(first.Region), Node: first.Node | uint64(draw.Epoch)<<1>>p.Depth()}}
-	for i := range keepers - 1 {
+	for i := range replicas - 1 {
 		point := ident.ID{Region: first.Region, Node: ident.Mix(uint64(draw.Epoch), uint64(i), 0)>>2 | uint64(i+1)<<62 ^ points[0].Node&(3<<62)}
 		if len(regions) > 0 {
 			point.Region = regions[i%len(regions)].ID
 		}
 		if r.IsWide() {
-			point.Node = points[0].Node // So a keeper stays one when another's region goes.
+			point.Node = points[0].Node // So a replica stays one when another's region goes.
 		}
 		points = append(points, point)
 	}
@@ -79,7 +79,7 @@ func (r *Roster) points(p ident.Prefix, present ...uint32) []ident.ID {
 func roughly(nodes int) int { return 1 << bits.Len(uint(max(nodes-1, 0))) }
 
 func (r *Roster) reaches(region uint32) bool {
-	return region == r.self.Region && r.isKeeper() || member.Live(r.host.Contacts.In(ident.ID{Region: region}.Prefix(ident.RegionDepth))) > 0
+	return region == r.self.Region && r.isReplica() || member.Live(r.host.Contacts.In(ident.ID{Region: region}.Prefix(ident.RegionDepth))) > 0
 }
 
 // isAbsent reports whether the latest totals all lack a region.
@@ -88,8 +88,8 @@ func (r *Roster) isAbsent(region uint32) bool {
 	return len(r.views) > 0 && !slices.ContainsFunc(r.views, func(v *view) bool { return !v.shows(name) || total.RowIn(v.rows, name).Present() > 0 })
 }
 
-// isKeeper reports whether the node can keep anything for others.
-func (r *Roster) isKeeper() bool { return !r.own.hasEnded && r.host.Link.Self().Reachable() }
+// isReplica reports whether the node can keep anything for others.
+func (r *Roster) isReplica() bool { return !r.own.hasEnded && r.host.Link.Self().Reachable() }
 
 // nextHop returns the live contact that is nearest to a point, unless this node is nearer. The node that a point is the id of is tried even if it seems down.
 func (r *Roster) nextHop(point ident.ID, tried []ident.ID) (next link.Peer, ok bool) {
@@ -106,7 +106,7 @@ func (r *Roster) nextHop(point ident.ID, tried []ident.ID) (next link.Peer, ok b
 			}
 		}
 	}
-	isNearer := point.Region == r.self.Region && r.isKeeper() && r.self.Node^point.Node < next.ID.Node^point.Node
+	isNearer := point.Region == r.self.Region && r.isReplica() && r.self.Node^point.Node < next.ID.Node^point.Node
 	return next, ok && !isNearer
 }
 
@@ -211,52 +211,52 @@ func (r *Roster) stepKeeping() time.Duration {
 		return at
 	}
 	r.keeping.looked = r.closed
-	for _, h := range slices.Clone(r.blocks) {
-		if h.version > 0 && h.prefix != r.blockOf(h.prefix.First()) {
+	for _, h := range slices.Clone(r.shards) {
+		if h.version > 0 && h.prefix != r.shardOf(h.prefix.First()) {
 			h.version = 0
 			r.passLabels(h)
 		}
 		isDue := r.closed >= h.pushed.epoch+pushEpochs || r.closed < h.pushed.epoch
-		// An absent region's keepers have the only copies in reach, so they replace a lost one at once.
+		// An absent region's replicas have the only copies in reach, so they replace a lost one at once.
 		isScarce := h != r.home && r.of(h.region()).Expected > 0
 		if !r.isSmall && r.pushes(h) && (isDue || !r.host.Link.Strained() && (isScarce || r.hasChanged(h))) {
 			r.push(h)
 		} else if (h == r.home && r.isStranded() || r.isLeftOver(h)) && !r.host.Link.Strained() {
-			r.toKeepers(h.prefix, 1, r.partOf(h, checking, isLabelled, r.closed, 0))
+			r.toReplicas(h.prefix, 1, r.partOf(h, checking, isLabelled, r.closed, 0))
 		}
 	}
 	return clock.Never
 }
 
-// isLeftOver reports, every few epochs, that this node kept a copy while the block's region was absent, and that the steward has not pushed to it since.
-// The steward does not know of that copy, which still sends reports and may have the only entry of some node.
+// isLeftOver reports, every few epochs, that this node kept a copy while the shard's region was absent, and that the primary has not pushed to it since.
+// The primary does not know of that copy, which still sends reports and may have the only entry of some node.
 func (r *Roster) isLeftOver(h *held) bool {
 	return h != r.home && h.pushed.epoch > 0 && h.kept <= h.pushed.epoch+1 && !r.pushes(h) && (r.closed-h.pushed.epoch)%stopMisses == 0
 }
 
-// hasChanged reports whether a copy or its keepers have, since its last push.
+// hasChanged reports whether a copy or its replicas have, since its last push.
 func (r *Roster) hasChanged(h *held) bool {
 	return r.pushDigest(h) != h.pushed.digest || !slices.Equal(r.points(h.prefix), h.pushed.points)
 }
 
 func (r *Roster) pushDigest(h *held) uint32 { return h.digests(r.closed, withSilence|withLabels, 0)[0] }
 
-// pushes reports whether it falls to this node to keep a block's keepers up to date.
+// pushes reports whether it falls to this node to keep a shard's replicas up to date.
 func (r *Roster) pushes(h *held) bool {
 	if h != r.home {
 		f := r.of(h.region())
 		return h.present < r.closeOf(r.closed-1) && (f.Expected > 0 || r.hasLatelyFallen(f))
 	}
-	return r.isSteward()
+	return r.isPrimary()
 }
 
-// isStranded reports whether the node is a guest whose block has no node that it can reach. No rider then comes from that
-// block, so each of its guests checks with the first keeper in every epoch.
+// isStranded reports whether the node is a guest whose shard has no node that it can reach. No rider then comes from that
+// shard, so each of its guests checks with the primary in every epoch.
 func (r *Roster) isStranded() bool {
 	return !r.host.Link.Self().Reachable() && member.Live(r.host.Contacts.In(r.home.prefix)) == 0
 }
 
-func (r *Roster) isSteward() bool {
+func (r *Roster) isPrimary() bool {
 	point := r.points(r.home.prefix)[0].Node
 	if r.isStranded() {
 		return !slices.ContainsFunc(r.home.entries, func(e entry) bool {
@@ -274,7 +274,7 @@ func (r *Roster) isSteward() bool {
 	return !isElsewhere
 }
 
-// push has a block's keepers compare their copies with this one. It sends the entries at once if this is a remote copy that lacks names,
+// push has a shard's replicas compare their copies with this one. It sends the entries at once if this is a remote copy that lacks names,
 // or if the copy is small and the process is ending.
 func (r *Roster) push(h *held) {
 	p := r.partOf(h, checking, isLabelled, r.closed, 0)
@@ -282,33 +282,33 @@ func (r *Roster) push(h *held) {
 		p.entries = h.entries
 	}
 	h.pushed = pushed{r.closed, p.digests[0], r.points(h.prefix)}
-	r.toKeepers(h.prefix, keepers, p)
+	r.toReplicas(h.prefix, replicas, p)
 }
 
-// passLabels gives those of a block that has been split or widened to the keepers of the blocks that replace it.
+// passLabels gives those of a shard that has been split or widened to the replicas of the shards that replace it.
 func (r *Roster) passLabels(old *held) {
 	rest := slices.DeleteFunc(slices.Clone(old.entries), func(e entry) bool { return e.label == nil })
 	for len(rest) > 0 {
-		next := block{prefix: r.blockOf(ident.ID{Region: old.region(), Node: uint64(rest[0].key)})}
+		next := shard{prefix: r.shardOf(ident.ID{Region: old.region(), Node: uint64(rest[0].key)})}
 		n := sort.Search(len(rest), func(i int) bool { return !next.has(rest[i].key) })
-		r.toKeepers(next.prefix, keepers, part{prefix: next.prefix, entries: rest[:n]})
+		r.toReplicas(next.prefix, replicas, part{prefix: next.prefix, entries: rest[:n]})
 		rest = rest[n:]
 	}
 }
 
-// toKeepers routes a part to the first few keepers of its block.
-func (r *Roster) toKeepers(block ident.Prefix, n int, p part) {
+// toReplicas routes a part to the first few replicas of its shard.
+func (r *Roster) toReplicas(shard ident.Prefix, n int, p part) {
 	body := entriesMessage(isLabelled, r.closed, p)
-	for _, point := range r.points(block)[:n] {
+	for _, point := range r.points(shard)[:n] {
 		r.route(point, link.KindRoster, body)
 	}
 }
 
-// dropCopies drops those of other blocks that nobody needs from this node any longer.
+// dropCopies drops those of other shards that nobody needs from this node any longer.
 func (r *Roster) dropCopies() {
-	r.blocks = slices.DeleteFunc(r.blocks, func(h *held) bool {
+	r.shards = slices.DeleteFunc(r.shards, func(h *held) bool {
 		if r.isSmall && h.isWhole() && len(h.entries) > 0 {
-			h.kept = r.closed - keptEpochs + stopMisses // Should the fleet grow, that leaves time to find the keepers.
+			h.kept = r.closed - keptEpochs + stopMisses // Should the fleet grow, that leaves time to find the replicas.
 		}
 		return h != r.home && r.closed > h.kept+keptEpochs
 	})

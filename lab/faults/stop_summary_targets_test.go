@@ -42,7 +42,7 @@ func TestAStoppedNodeSettlesThoughItsRegionIsCutOff(t *testing.T) {
 
 func TestStoppedNodesSeriesSettleThoughTheirRegionIsCutOff(t *testing.T) {
 	testtool.Long(t)
-	// After a lost datagram a summary may go to an adopter in another region, and is then counted there.
+	// After a lost datagram a summary may go to a hand-over target in another region, and is then counted there.
 	each(t, map[string]int{"adopted in their region": 22, "adopted anywhere": 24}, func(t *testing.T, most int) {
 		inFleets(t, 4, func(t *testing.T, o scenario.Options) {
 			f := startTenanted(t, o, 20000, 60, 12, 10, 8)
@@ -91,7 +91,7 @@ func TestNodesThatRestartBeforeTheirRegionIsCutOffStayExpected(t *testing.T) {
 	})
 }
 
-// Adopters that are back in time bring the stop with the readings.
+// Hand-over targets that are back in time bring the stop with the readings.
 func TestAStopIsTakenOffThoughItsRegionIsLate(t *testing.T) {
 	t.Parallel()
 	inFleets(t, 4, func(t *testing.T, o scenario.Options) {
@@ -108,7 +108,7 @@ func TestAStopIsTakenOffThoughItsRegionIsLate(t *testing.T) {
 	})
 }
 
-func TestAStoppedNodeSettlesThoughAllItsAdoptersAreCutOff(t *testing.T) {
+func TestAStoppedNodeSettlesThoughAllItsHandOverTargetsAreCutOff(t *testing.T) {
 	t.Parallel()
 	f, others := unfed(t, 13), span(0, 12)
 	hash := func(m int) uint64 { return ident.Of(f.s.Regions[0], f.s.Nodes[m].Name).Node }

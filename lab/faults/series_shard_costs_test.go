@@ -35,7 +35,7 @@ func (l *labelled) crashAfterTheClose(epoch int64, strained bool) (alive []int) 
 		}
 	}
 	l.after(epoch, -time.Second)
-	dead := every(3, without(l.all, l.rootsOf(epoch-1, engine.MaxStripes)...))
+	dead := every(3, without(l.all, l.rootsOf(epoch-1, engine.MaxSeriesShards)...))
 	l.after(epoch, 150*ms)
 	for _, m := range dead {
 		l.Kill(m)
@@ -44,32 +44,32 @@ func (l *labelled) crashAfterTheClose(epoch int64, strained bool) (alive []int) 
 	return without(l.all, dead...)
 }
 
-var striped = map[string]int{"in one stripe": 1 << 20, "in many stripes": smallStripes}
+var sharded = map[string]int{"in one series shard": 1 << 20, "in many series shards": smallSeriesShards}
 
-func TestStripesLeaveANodeWithItsHeadline(t *testing.T) {
+func TestSeriesShardsLeaveANodeWithItsHeadline(t *testing.T) {
 	testtool.Long(t)
-	each(t, striped, func(t *testing.T, stripeBytes int) {
-		l := startStriped(t, stripeBytes, scenario.Options{Loss: new(0.0)}, 30, 20, 10)
+	each(t, sharded, func(t *testing.T, shardBytes int) {
+		l := startSharded(t, shardBytes, scenario.Options{Loss: new(0.0)}, 30, 20, 10)
 		l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, false)), l.all)
 	})
 }
 
-// The headline has two parents and a stripe one, so a lost datagram holds up only the stripe.
-func TestStripesLeaveANodeWithItsHeadlineThoughDatagramsAreLost(t *testing.T) {
+// The headline has two parents and a series shard one, so a lost datagram holds up only the shard.
+func TestSeriesShardsLeaveANodeWithItsHeadlineThoughDatagramsAreLost(t *testing.T) {
 	testtool.Long(t)
-	each(t, striped, func(t *testing.T, stripeBytes int) {
+	each(t, sharded, func(t *testing.T, shardBytes int) {
 		known.Bug(t, "A crash just after a close can leave a node in the headline alone", `read summaries of \[60 \d+.*not 60 nodes`, untilOneFails(200, func(t *testing.T, seed uint64) {
-			l := startStriped(t, stripeBytes, scenario.Options{Seed: seed}, 30, 20, 10)
+			l := startSharded(t, shardBytes, scenario.Options{Seed: seed}, 30, 20, 10)
 			l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, false)), l.all)
 		}))
 	})
 }
 
-func TestStripesLeaveAStrainedNodeWithItsHeadline(t *testing.T) {
+func TestSeriesShardsLeaveAStrainedNodeWithItsHeadline(t *testing.T) {
 	testtool.Long(t)
-	each(t, striped, func(t *testing.T, stripeBytes int) {
+	each(t, sharded, func(t *testing.T, shardBytes int) {
 		known.Bug(t, "A crash just after a close can leave a node in the headline alone", `read summaries of \[60 \d+.*not 60 nodes`, func(t *testing.T) {
-			l := startStriped(t, stripeBytes, ordinary, 30, 20, 10)
+			l := startSharded(t, shardBytes, ordinary, 30, 20, 10)
 			l.wantRead(struck+1, every(10, l.crashAfterTheClose(struck+1, true)), l.all)
 		})
 	})

@@ -2,7 +2,7 @@ package otlp
 
 // This file tells a process that has no saved state which services its predecessor was following.
 // It lacks the growth that was waiting, and would not otherwise miss a sender that has yet to report to it.
-// The last note before a clean stop also has the deltas that were taken, which are repeats however long the node is away.
+// The last checkpoint before a clean stop also has the deltas that were taken, which are repeats however long the node is away.
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 	"peerstat/internal/ingest/growth"
 )
 
-const noteFormat = 1
+const checkpointFormat = 1
 
 // feed is what one service sends.
 type feed struct {
@@ -59,10 +59,10 @@ func (f feeds) carry(c *growth.Codec) {
 	})
 }
 
-// outgrows reports whether a note of the others would leave something unmissed.
-func (f feeds) outgrows(noted feeds) bool {
+// outgrows reports whether a checkpoint of the others would leave something unmissed.
+func (f feeds) outgrows(checkpointed feeds) bool {
 	for service, one := range f {
-		last := noted[service]
+		last := checkpointed[service]
 		if last == nil || one.senders > last.senders || growth.Slow(one.interval, last.interval) {
 			return true
 		}
@@ -75,77 +75,77 @@ func (f feeds) outgrows(noted feeds) bool {
 	return false
 }
 
-// Notes delivers what should be kept for Recall, whenever that changes. It is closed when Run returns.
-func (r *Receiver) Notes() <-chan []byte { return r.notes }
+// Checkpoints delivers what should be kept for Recall, whenever that changes. It is closed when Run returns.
+func (r *Receiver) Checkpoints() <-chan []byte { return r.checkpoints }
 
-// renewNote delivers a note if the last one says too little, or has for a minute said too much. The caller holds the mutex.
-func (r *Receiver) renewNote(fed feeds, now time.Duration) {
-	isStale := now-r.notedAt > time.Minute && r.noted.outgrows(fed)
-	if !isStale && !r.isNoteDue && !fed.outgrows(r.noted) {
+// renewCheckpoint delivers a checkpoint if the last one says too little, or has for a minute said too much. The caller holds the mutex.
+func (r *Receiver) renewCheckpoint(fed feeds, now time.Duration) {
+	isStale := now-r.checkpointedAt > time.Minute && r.checkpointed.outgrows(fed)
+	if !isStale && !r.isCheckpointDue && !fed.outgrows(r.checkpointed) {
 		return
 	}
-	r.noted, r.notedAt = fed, now
-	r.deliverNote(new(repeats))
+	r.checkpointed, r.checkpointedAt = fed, now
+	r.deliverCheckpoint(new(repeats))
 }
 
-// noteAtOnce adds a series whose growth or reading waits to the note, since a crash may come before the epoch is filled.
-func (e entry) noteAtOnce(s *series) {
+// checkpointAtOnce adds a series whose growth or reading waits to the checkpoint, since a crash may come before the epoch is filled.
+func (e entry) checkpointAtOnce(s *series) {
 	from, more := s.sender, feed{interval: s.sender.longestInterval(), keys: map[summary.Key]bool{s.key: true}}
-	if one := e.noted[from.service]; from.isNoted && one != nil && one.keys[s.key] {
+	if one := e.checkpointed[from.service]; from.isCheckpointed && one != nil && one.keys[s.key] {
 		return
 	}
-	if !from.isNoted {
-		more.senders, from.isNoted = 1, true
+	if !from.isCheckpointed {
+		more.senders, from.isCheckpointed = 1, true
 	}
-	e.noted.add(from.service, more)
-	e.isNoteDue = true
+	e.checkpointed.add(from.service, more)
+	e.isCheckpointDue = true
 }
 
-// deliverDueNote delivers what noteAtOnce has added, but not so often that many new senders would hold up the receiver.
-func (r *Receiver) deliverDueNote() {
-	if r.isNoteDue && r.now()-r.deliveredAt >= time.Second {
-		r.deliverNote(new(repeats))
+// deliverDueCheckpoint delivers what checkpointAtOnce has added, but not so often that many new senders would hold up the receiver.
+func (r *Receiver) deliverDueCheckpoint() {
+	if r.isCheckpointDue && r.now()-r.deliveredAt >= time.Second {
+		r.deliverCheckpoint(new(repeats))
 	}
 }
 
-func (r *Receiver) deliverNote(taken *repeats) {
-	r.isNoteDue, r.deliveredAt = false, r.now()
-	c := growth.Codec{Out: []byte{noteFormat}}
-	r.noted.carry(&c)
+func (r *Receiver) deliverCheckpoint(taken *repeats) {
+	r.isCheckpointDue, r.deliveredAt = false, r.now()
+	c := growth.Codec{Out: []byte{checkpointFormat}}
+	r.checkpointed.carry(&c)
 	c.Times(&taken.horizon)
 	taken.carry(&c)
-	r.notes.Put(c.Out)
+	r.checkpoints.Put(c.Out)
 }
 
-// Recall expects the services in an earlier process's note, unless Resume has found them. A note of any age will do, since it can only flag, and know repeats.
-func (r *Receiver) Recall(note []byte) {
-	c, noted := growth.Codec{In: wire.NewReader(note)}, feeds{}
-	if c.In.Byte() != noteFormat {
+// Recall expects the services in an earlier process's checkpoint, unless Resume has found them. A checkpoint of any age will do, since it can only flag, and know repeats.
+func (r *Receiver) Recall(checkpoint []byte) {
+	c, checkpointed := growth.Codec{In: wire.NewReader(checkpoint)}, feeds{}
+	if c.In.Byte() != checkpointFormat {
 		return
 	}
 	var taken repeats
-	noted.carry(&c)
+	checkpointed.carry(&c)
 	c.Times(&taken.horizon)
 	taken.carry(&c)
 	if c.In.Err() != nil {
 		return
 	}
-	r.noted = noted
+	r.checkpointed = checkpointed
 	if r.resumed {
 		for _, from := range r.senders {
-			from.isNoted = true
+			from.isCheckpointed = true
 		}
 		return
 	}
 	if max(taken.horizon, taken.older.latest, taken.newer.latest) <= r.now() { // Otherwise its clock was wrong.
 		r.repeats = taken
 	}
-	r.expectNoted()
+	r.expectCheckpointed()
 }
 
-// expectNoted misses the services of the last process's note, until their senders have reported to this one.
-func (r *Receiver) expectNoted() {
-	for service, one := range r.noted {
+// expectCheckpointed misses the services of the last process's checkpoint, until their senders have reported to this one.
+func (r *Receiver) expectCheckpointed() {
+	for service, one := range r.checkpointed {
 		expected := *one
 		expected.until = r.now() + r.cfg.Epoch + patience(min(one.interval, maxSpan), r.cfg.Epoch)
 		r.expected[service] = &expected
@@ -154,7 +154,7 @@ func (r *Receiver) expectNoted() {
 
 // knows reports whether this process or the last has followed a sender's service.
 func (e entry) knows(from *sender) bool {
-	return e.senders[from.id] != nil || e.noted[from.service] != nil
+	return e.senders[from.id] != nil || e.checkpointed[from.service] != nil
 }
 
 // meet strikes a new sender off the expected. The epoch still lacks some of it, and a gauge is only held from its second point on.
@@ -163,7 +163,7 @@ func (e entry) meet(from *sender) {
 	if one == nil {
 		return
 	}
-	from.feeding, from.isNoted, from.interval, from.notedInterval = true, true, one.interval, one.interval
+	from.feeding, from.isCheckpointed, from.interval, from.checkpointedInterval = true, true, one.interval, one.interval
 	for key := range one.keys {
 		var span time.Duration
 		if key.Kind == summary.Gauge {
@@ -180,11 +180,11 @@ func (e entry) meet(from *sender) {
 
 // mayHaveBeenCounted reports whether growth spans reports that an earlier process may have taken. Its base is then a stale retry.
 func (e entry) mayHaveBeenCounted(from *sender, step growth.Step, p growth.Point) bool {
-	usual := from.notedInterval
+	usual := from.checkpointedInterval
 	if !e.inherited.hasTotals { // Nothing says how far that process got, so any report of a backlog may be a retry.
 		usual = min(usual, e.now-step.Seen)
 	}
-	return from.notedInterval > 0 && step.From != 0 && step.From < e.since && growth.Slow(p.At-step.From, usual)
+	return from.checkpointedInterval > 0 && step.From != 0 && step.From < e.since && growth.Slow(p.At-step.From, usual)
 }
 
 // expect flags the metrics of the services that have not all reported yet, and adds those to the fed.

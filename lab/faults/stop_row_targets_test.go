@@ -19,7 +19,7 @@ func (f *fleet) crashAll(machines []int) {
 }
 
 // The disk of the node that stops is never seen again.
-func TestAStoppedNodesWritesOutliveACrashOfTheirTakers(t *testing.T) {
+func TestAStoppedNodesWritesOutliveACrashOfTheirHandOverTargets(t *testing.T) {
 	each(t, map[string]func(f *fleet, epoch int64){
 		"the stop sends them":        func(*fleet, int64) {},
 		"they had just been sent":    func(f *fleet, epoch int64) { f.until(f.Close(epoch) + time.Second) },
@@ -63,7 +63,7 @@ func withFullDisks(t *testing.T, nodes int, isFull func(machine int) bool) *flee
 	}})
 }
 
-func TestAStopPassesOverTakersWhoseDisksAreFull(t *testing.T) {
+func TestAStopPassesOverHandOverTargetsWhoseDisksAreFull(t *testing.T) {
 	t.Parallel()
 	for sound := range 3 {
 		f := withFullDisks(t, 4, func(m int) bool { return m != sound })
@@ -86,7 +86,7 @@ func TestAStopIsQuickThoughEveryDiskIsFull(t *testing.T) {
 	}
 }
 
-// The keepers have the only copies of a minute that has yet to be added up.
+// The replicas have the only copies of a minute that has yet to be added up.
 func TestStrainedStopsPassOnTheNewestRowsOfANodeThatHasGone(t *testing.T) {
 	t.Parallel()
 	for last := range 5 {

@@ -19,7 +19,7 @@ import (
 // A node that nobody acknowledges loses its links' budgets too, since it is mute, deaf or cut off, or its
 // datagrams wait in a queue that more would only lengthen.
 //
-// Settlement spends none of these. It has one allowance for rows and one for reads, which shrink in trouble.
+// Settlement spends none of these. It has one rate limit for rows and one for reads, which shrink in trouble.
 //
 // A message that fits into a waiting datagram is free. So are the symbols of a long message that
 // its peer is taking, since acknowledgements open their window.
@@ -36,9 +36,9 @@ var (
 	surplusRate = rate{every: 50 * time.Millisecond, burst: 900}
 	// handOverRate lets a stopping node give one peer the summaries of a few hundred others.
 	handOverRate = rate{every: 50 * time.Millisecond, burst: 300}
-	// settleRate lets a keeper serve a few dozen peers a second.
+	// settleRate lets a replica serve a few dozen peers a second.
 	settleRate = rate{every: 20 * time.Millisecond, burst: 240}
-	// readRate lets a node read a window of each of a few hundred shelves at once.
+	// readRate lets a node read a window of each of a few hundred history shards at once.
 	readRate = rate{every: 5 * time.Millisecond, burst: 1000}
 	// untakenRate bounds those reads in trouble. Each that a peer acknowledges is given back.
 	untakenRate = rate{every: 100 * time.Millisecond, burst: 50}
@@ -86,7 +86,7 @@ func (k Kind) purpose() purpose {
 	}
 }
 
-type allowance struct {
+type rateLimiter struct {
 	replies                     recent[Addr, replies]
 	budgets                     [len(purposeRates)]Budget
 	surplus, handOvers, unheard bucket
@@ -111,20 +111,20 @@ type replies struct {
 }
 
 func (e *Endpoint) earnReply(from Addr) {
-	e.allowance.heardAt = e.now.Mono
+	e.rateLimiter.heardAt = e.now.Mono
 	most := uint8(maxReplies)
 	if !e.Punctual() {
 		most = 1
 	}
-	r, _ := e.allowance.replies.get(from)
+	r, _ := e.rateLimiter.replies.get(from)
 	r.owed, r.heardAt = min(r.owed+1, most), e.now.Mono
-	e.allowance.replies.put(from, r, e.now.Mono, replyLasts, maxNoted)
+	e.rateLimiter.replies.put(from, r, e.now.Mono, replyLasts, maxNoted)
 }
 
 // affordReply spends a reply that a peer is owed. A node that is unheard or behind a queue must send it at
 // once, but for one in lateReplyGap. Otherwise whatever its peers send would pay for its repairs, and those for theirs.
 func (e *Endpoint) affordReply(to Addr) bool {
-	a, now := &e.allowance, e.now.Mono
+	a, now := &e.rateLimiter, e.now.Mono
 	r, _ := a.replies.get(to)
 	queued := now > r.heardAt && (e.Congested() || !e.heard())
 	if r.owed == 0 || queued && now < r.lateAt {
@@ -147,7 +147,7 @@ func (e *Endpoint) afford(to Peer, kind Kind, size int, link *Budget) bool {
 		return e.waiting(to, Addr{}, size) != nil || e.affordSettling(kind)
 	}
 	if kind == KindSearch && link == nil {
-		e.allowance.searchedAt = e.now.Mono
+		e.rateLimiter.searchedAt = e.now.Mono
 	}
 	if e.waiting(to, Addr{}, size) != nil {
 		e.chargeUnheard(size)
@@ -179,7 +179,7 @@ func (e *Endpoint) forgoesSurplus(kind Kind) bool { return e.rationed() && kind.
 
 func (e *Endpoint) affordSurplus(kind Kind, size int) bool {
 	healthy := e.Punctual() && e.heard() && !e.forgoesSurplus(kind)
-	if !healthy && !e.allowance.stopping || !e.allowance.surplus.take(surplusRate, e.now.Mono) {
+	if !healthy && !e.rateLimiter.stopping || !e.rateLimiter.surplus.take(surplusRate, e.now.Mono) {
 		return false
 	}
 	e.chargeUnheard(size + Envelope)
@@ -187,7 +187,7 @@ func (e *Endpoint) affordSurplus(kind Kind, size int) bool {
 }
 
 // rationed reports whether the lower rates apply. A process that is stopping has no time to wait for them.
-func (e *Endpoint) rationed() bool { return e.Starved() && !e.allowance.stopping }
+func (e *Endpoint) rationed() bool { return e.Starved() && !e.rateLimiter.stopping }
 
 func (e *Endpoint) rateNow(r rates) rate {
 	switch {
@@ -201,7 +201,7 @@ func (e *Endpoint) rateNow(r rates) rate {
 
 // budgetFor returns the budget of a kind's purpose, and its rate now.
 func (e *Endpoint) budgetFor(kind Kind) (*Budget, rate) {
-	b, r := &e.allowance.budgets[kind.purpose()], e.rateNow(purposeRates[kind.purpose()])
+	b, r := &e.rateLimiter.budgets[kind.purpose()], e.rateNow(purposeRates[kind.purpose()])
 	b.fillAt(r, e.now.Mono)
 	return b, r
 }
@@ -234,7 +234,7 @@ func (e *Endpoint) MayPoll(link *Budget) bool {
 // affordSettling pays for a message of settlement's. In trouble a row's costs troubleFactor times as much,
 // and a read's must also wait until peers have taken the earlier ones.
 func (e *Endpoint) affordSettling(kind Kind) bool {
-	a, now, troubled := &e.allowance, e.now.Mono, e.settlesInTrouble()
+	a, now, troubled := &e.rateLimiter, e.now.Mono, e.settlesInTrouble()
 	if kind != KindRows {
 		return (!troubled || a.untaken.take(untakenRate, now)) && a.reading.take(readRate, now)
 	}
@@ -245,11 +245,11 @@ func (e *Endpoint) affordSettling(kind Kind) bool {
 	return paid
 }
 
-func (e *Endpoint) settlesInTrouble() bool { return !e.Punctual() && !e.allowance.stopping }
+func (e *Endpoint) settlesInTrouble() bool { return !e.Punctual() && !e.rateLimiter.stopping }
 
 // settlingAt returns when affordSettling next pays.
 func (e *Endpoint) settlingAt(kind Kind) time.Duration {
-	switch a := &e.allowance; {
+	switch a := &e.rateLimiter; {
 	case kind == KindRows:
 		return a.settling.freeAt(settleRate)
 	case e.settlesInTrouble():
@@ -261,14 +261,14 @@ func (e *Endpoint) settlingAt(kind Kind) time.Duration {
 
 // affordFavoured pays for a hand-over, or a call that asks for one. In a mass stop the tries of peers that have gone use up all else.
 func (e *Endpoint) affordFavoured(to Peer, kind Kind) bool {
-	a, now := &e.allowance, e.now.Mono
+	a, now := &e.rateLimiter, e.now.Mono
 	until, _ := a.favoured.get(to)
 	return (kind == KindHandOver || kind == KindCheck) && now < until && a.handOvers.take(handOverRate, now)
 }
 
 // Favour names a peer that may take this node's readings as it stops, or have some to give, until a monotonic time.
 func (e *Endpoint) Favour(p Peer, until time.Duration) {
-	e.allowance.favoured.put(p, until, e.now.Mono, favourLasts, maxNoted)
+	e.rateLimiter.favoured.put(p, until, e.now.Mono, favourLasts, maxNoted)
 }
 
 // affordAck pays for acknowledging a whole message. A mute node is asked again and again, so
@@ -278,11 +278,11 @@ func (e *Endpoint) affordAck(to Peer) bool {
 		return true
 	}
 	if !e.heard() {
-		next, _ := e.allowance.nextAck.get(to.Addr)
+		next, _ := e.rateLimiter.nextAck.get(to.Addr)
 		if e.now.Mono < next {
 			return false
 		}
-		e.allowance.nextAck.put(to.Addr, e.now.Mono+tellGap, e.now.Mono, tellGap, maxNoted)
+		e.rateLimiter.nextAck.put(to.Addr, e.now.Mono+tellGap, e.now.Mono, tellGap, maxNoted)
 		e.askIfHeard(to)
 	}
 	e.chargeUnheard(Envelope)
@@ -291,10 +291,10 @@ func (e *Endpoint) affordAck(to Peer) bool {
 
 // hasPlenty reports whether the node has over half of its surplus.
 func (e *Endpoint) hasPlenty() bool {
-	return e.allowance.surplus.freeAt(surplusRate.share(1, 2)) <= e.now.Mono
+	return e.rateLimiter.surplus.freeAt(surplusRate.share(1, 2)) <= e.now.Mono
 }
 
-func (e *Endpoint) heard() bool { return e.allowance.unheard.freeAt(unheardRate) <= e.now.Mono }
+func (e *Endpoint) heard() bool { return e.rateLimiter.unheard.freeAt(unheardRate) <= e.now.Mono }
 
 // askIfHeard adds a probe to an acknowledgement, if the node may be unheard only because
 // nothing that it sends asks for one. No transfer has the id 0.
@@ -307,7 +307,7 @@ func (e *Endpoint) askIfHeard(to Peer) {
 // chargeUnheard counts a message that no acknowledgement has followed yet. A very long one counts only in part, so that it does not hold up all others.
 func (e *Endpoint) chargeUnheard(size int) {
 	bytes := min(size, unheardRate.burst/4)
-	e.allowance.unheard = bucket(max(time.Duration(e.allowance.unheard), e.now.Mono) + time.Duration(bytes)*unheardRate.every)
+	e.rateLimiter.unheard = bucket(max(time.Duration(e.rateLimiter.unheard), e.now.Mono) + time.Duration(bytes)*unheardRate.every)
 }
 
 // surplusAt returns when the surplus, taken at a rate, next pays for a datagram.
@@ -315,14 +315,14 @@ func (e *Endpoint) surplusAt(kind Kind, r rate) time.Duration {
 	if e.forgoesSurplus(kind) {
 		return clock.Never
 	}
-	return max(e.allowance.surplus.freeAt(r), e.PunctualAt(), e.allowance.unheard.freeAt(unheardRate))
+	return max(e.rateLimiter.surplus.freeAt(r), e.PunctualAt(), e.rateLimiter.unheard.freeAt(unheardRate))
 }
 
 // SearchAt returns when the node may next send a KindSearch. That leaves a share of the surplus and of repair's budget to others.
 // But probes that wait take each datagram as it comes, so a search that has had none for as long may take the next.
 func (e *Endpoint) SearchAt() time.Duration {
 	b, r := e.budgetFor(KindSearch)
-	turn := max(b.freeAt(r), e.allowance.searchedAt+r.every)
+	turn := max(b.freeAt(r), e.rateLimiter.searchedAt+r.every)
 	return max(e.now.Mono, min(b.freeAt(r.share(1, 2)), e.surplusAt(KindSearch, surplusRate.share(7, 8)), turn))
 }
 
@@ -340,8 +340,8 @@ func (e *Endpoint) affordableAt(kind Kind, link *Budget) time.Duration {
 
 // Stopping fills the surplus for a process that is about to stop, and has readings to hand over.
 func (e *Endpoint) Stopping() {
-	e.allowance.stopping, e.allowance.surplus, e.allowance.settling, e.pacer.floor = true, 0, 0, stoppingRate
+	e.rateLimiter.stopping, e.rateLimiter.surplus, e.rateLimiter.settling, e.pacer.floor = true, 0, 0, stoppingRate
 }
 
 // HeardAt returns when a datagram last came from anyone.
-func (e *Endpoint) HeardAt() time.Duration { return e.allowance.heardAt }
+func (e *Endpoint) HeardAt() time.Duration { return e.rateLimiter.heardAt }

@@ -7,13 +7,13 @@ import (
 	"peerstat/internal/protocol/link"
 )
 
-// Adopters is how many peers take each summary of a node that stops.
-const Adopters = 3
+// HandOverTargets is how many peers take each summary of a node that stops.
+const HandOverTargets = 3
 
-// Adopters returns the first of Successors, to which any process of this name turns.
-func (t *Table) Adopters() []link.Peer {
+// HandOverTargets returns the first of Successors, to which any process of this name turns.
+func (t *Table) HandOverTargets() []link.Peer {
 	live := t.Successors()
-	return live[:min(len(live), Adopters)]
+	return live[:min(len(live), HandOverTargets)]
 }
 
 // Successors returns the live contacts in the order in which a node that stops turns to them. The nearest come first,
@@ -28,7 +28,7 @@ func (t *Table) Successors() []link.Peer {
 		}
 	}
 	slices.SortFunc(far, func(a, b link.Peer) int { return cmp.Compare(a.ID.Node^t.self.Node, b.ID.Node^t.self.Node) })
-	nearest := min(Adopters, len(home))
+	nearest := min(HandOverTargets, len(home))
 	peers, home := slices.Clone(home[:nearest]), home[nearest:]
 	for i := range max(len(home), len(far)) {
 		peers = append(append(peers, far[min(i, len(far)):min(i+1, len(far))]...), home[min(i, len(home)):min(i+1, len(home))]...)

@@ -15,13 +15,13 @@ import (
 	"peerstat/internal/ingest/growth"
 )
 
-// books adds up what a node takes of one counter and one histogram, live or not, and keeps the memos.
+// books adds up what a node takes of one counter and one histogram, live or not, and keeps the batch checkpoints.
 type books struct {
 	local.Sink
-	memos          [][]byte
-	n, reads       uint64
-	asking, behind bool
-	lost           bool
+	batchCheckpoints [][]byte
+	n, reads         uint64
+	asking, behind   bool
+	lost             bool
 }
 
 func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
@@ -32,14 +32,16 @@ func (b *books) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error)
 		}
 		f := figuresOf(readings.Freeze(summary.Origin{}))
 		b.n, b.reads = b.n+uint64(f.n), b.reads+uint64(f.h)
-		if batch.Memo != nil {
-			b.memos = append(b.memos, batch.Memo)
+		if batch.BatchCheckpoint != nil {
+			b.batchCheckpoints = append(b.batchCheckpoints, batch.BatchCheckpoint)
 		}
 	}
 	return api.Receipt{Counted: true}, nil
 }
 
-func (b *books) Memos() ([][]byte, int)             { return b.memos, len(b.memos) }
+func (b *books) BatchCheckpoints() ([][]byte, int) {
+	return b.batchCheckpoints, len(b.batchCheckpoints)
+}
 func (b *books) LogIsBehind() (behind, known bool)  { return b.behind, !b.asking }
 func (b *books) LostWrites() bool                   { return b.lost }
 func (b *books) HandOver([]byte)                    {}
@@ -62,7 +64,7 @@ func TestTotalsThatProveOutOfDateAreOnlyABase(t *testing.T) {
 		r.Resume(state)
 		r.Recover(log)
 		if log.asking = true; report(28, 1000) != http.StatusServiceUnavailable {
-			t.Error("a report was taken before the keepers had replied")
+			t.Error("a report was taken before the replicas had replied")
 		}
 		log.asking, log.behind = false, behind
 		report(38, 1010)
@@ -84,8 +86,8 @@ func TestCrashesLoseNoConfirmedGrowthAndRepeatNone(t *testing.T) {
 		log := &books{Sink: r.sink}
 		var note []byte
 		crash := func() {
-			if len(r.notes) > 0 {
-				note = <-r.notes
+			if len(r.checkpoints) > 0 {
+				note = <-r.checkpoints
 			}
 			r.Receiver = newReceiver(r.cfg, log, r.sink.now)
 			r.Recall(note)
@@ -135,7 +137,7 @@ func TestGrowthAfterAReportThatWaitedOutACrashSettles(t *testing.T) {
 	}
 	r.close()
 	r.close()
-	note := <-r.notes
+	note := <-r.checkpoints
 	r.Receiver = newReceiver(r.cfg, log, r.sink.now)
 	r.Recall(note)
 	r.Recover(log)
@@ -167,7 +169,7 @@ func TestASeriesThatIsNewSinceACrashCountsFromZero(t *testing.T) {
 		report(point(10, 18, valued(10, "status", "200")))
 		report(point(10, 28, valued(20, "status", "200")))
 		r.close()
-		note := <-r.notes
+		note := <-r.checkpoints
 		for range 2 {
 			r.Receiver = newReceiver(r.cfg, log, r.sink.now)
 			r.Recall(note)
@@ -198,13 +200,13 @@ func TestGrowthThatIsMinutesLateOnlySettlesInItsOwnMinutes(t *testing.T) {
 	}
 }
 
-func TestALargeMemoIsCompressedAndReadBack(t *testing.T) {
-	var m memo
+func TestALargeBatchCheckpointIsCompressedAndReadBack(t *testing.T) {
+	var m batchCheckpoint
 	for i := range 50_000 {
 		m.bases = append(m.bases, base{uint64(i), time.Second, growth.Total{Value: 7}})
 	}
 	encoded := m.encode()
-	got, ok := decodeMemo(encoded)
+	got, ok := decodeBatchCheckpoint(encoded)
 	if !ok || len(encoded) > 5*len(m.bases) || len(got.bases) != len(m.bases) || got.bases[49_999].id != 49_999 || got.bases[49_999].Value != 7 {
 		t.Errorf("%d bytes give %d bases, %v", len(encoded), len(got.bases), ok)
 	}
@@ -224,7 +226,7 @@ func TestARunningTotalOutlastsAnHourAwayAndLaterStartsFromANewBase(t *testing.T)
 			report(at)
 		}
 		r.close()
-		note := <-r.notes
+		note := <-r.checkpoints
 		r.Receiver = newReceiver(r.cfg, log, r.sink.now)
 		for range away / 10 {
 			r.close()
@@ -282,7 +284,7 @@ func (w *wavering) HandOver(state []byte)      { w.handedOver = state }
 func (w *wavering) HandedOver() ([]byte, bool) { return w.handedOver, true }
 
 func (w *wavering) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, error) {
-	if !w.isSteady && slices.ContainsFunc(batches, func(b *summary.Batch) bool { return b.Memo != nil }) {
+	if !w.isSteady && slices.ContainsFunc(batches, func(b *summary.Batch) bool { return b.BatchCheckpoint != nil }) {
 		return api.Receipt{Reason: "it has just woken"}, nil
 	}
 	return w.books.Record(epoch, batches...)
@@ -333,15 +335,15 @@ func TestATotalThatIsAbsentAcrossACrashIsNotNew(t *testing.T) {
 	}
 }
 
-func TestAMemoHoldsAHistogramOfAnyWidth(t *testing.T) {
+func TestABatchCheckpointHoldsAHistogramOfAnyWidth(t *testing.T) {
 	r := newRig()
 	log := &books{Sink: r.sink}
 	r.Receiver = newReceiver(r.cfg, log, r.sink.now)
 	r.close()
 	buckets := `"count": 600, "scale": 5, "positive": {"bucketCounts": [1` + strings.Repeat(", 1", 599) + "]}"
 	r.post(jsonFormat, "", []byte(request("a", metric("h", "exponentialHistogram", 2, point(10, 18, buckets)))))
-	if m, ok := decodeMemo(log.memos[0]); !ok || len(m.bases) != 1 || m.bases[0].Buckets.Len() < 600 {
-		t.Errorf("the memo has %d totals, and can be read: %v", len(m.bases), ok)
+	if m, ok := decodeBatchCheckpoint(log.batchCheckpoints[0]); !ok || len(m.bases) != 1 || m.bases[0].Buckets.Len() < 600 {
+		t.Errorf("the batch checkpoint has %d totals, and can be read: %v", len(m.bases), ok)
 	}
 }
 
@@ -363,7 +365,7 @@ func TestABacklogCountsOnceAfterACrash(t *testing.T) {
 			report(at)
 		}
 		r.close()
-		note := <-r.notes
+		note := <-r.checkpoints
 		r.clock += 6 * epochLength
 		r.Receiver = newReceiver(r.cfg, log, r.sink.now)
 		r.Recall(note)
