@@ -71,6 +71,13 @@ func showMembers(s *screen, all api.Members, now time.Time) {
 	} else if !all.Truncated {
 		s.linef("No node matches.")
 	}
+	// The reply says how many nodes did not answer, and not which. So unless those are the silent ones, any may be among them.
+	silent := 0
+	for _, m := range all.Members {
+		if m.State == "silent" {
+			silent++
+		}
+	}
 	for _, m := range all.Members {
 		counted := "-"
 		if !m.LastCounted.IsZero() {
@@ -81,7 +88,7 @@ func showMembers(s *screen, all api.Members, now time.Time) {
 			codes = append(codes, p.Code)
 		}
 		none := "-"
-		if m.State == "silent" || all.Health == nil {
+		if m.State == "silent" || all.Health == nil || all.Health.Unheard > silent {
 			none = "?"
 		}
 		s.row(cmp.Or(m.Name, "?"), m.Region, cmp.Or(m.Version, "?"), m.State, counted, cmp.Or(strings.Join(codes, ","), none))

@@ -19,6 +19,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-leave-that-all-rosters-lost](a-leave-that-all-rosters-lost.md) | After a crash of all, a node that had left counted as written off. |
 | [a-revision-that-undid-a-later-fall](a-revision-that-undid-a-later-fall.md) | Nodes ended on one total, as 178 of 188 and of 189. |
 | [a-breakdown-that-stays-owed](a-breakdown-that-stays-owed.md) | After a node vanished just after a close, windows by region never turned final. It is open. |
+| [breakdowns-that-had-no-room](breakdowns-that-had-no-room.md) | A healthy fleet's window by region lacked its first epoch, flagged. It is open. |
+| [spent-keys-among-new-agents](spent-keys-among-new-agents.md) | When most agents were new, they admitted keys whose quota was spent. |
 | [short-reads-in-a-cut](short-reads-in-a-cut.md) | In a cut, a month's total read 4,190 for 1,718,390. |
 | [zeros-and-repeats-in-promql](zeros-and-repeats-in-promql.md) | A region beyond a cut had a rate of 0, and a graph's last point came twice. |
 | [a-backlog-that-outlasted-its-promise](a-backlog-that-outlasted-its-promise.md) | Live answers had 60 of 460 with no flag while a recorder caught up. |

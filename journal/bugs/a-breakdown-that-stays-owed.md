@@ -7,3 +7,5 @@
 **Why it was dropped.** The window then has two final totals, such as 787 and 784, depending on whether it is read by region. Nine of 120 schedules of `settling-ageing` broke the rule that a final answer never changes, and none does without the patch. A wait does less harm.
 
 **What would mend it.** The breakdown would give the difference a row of its own, for no known region, so that it adds up to the final total. That changes the API, and was not built.
+
+**Test.** `faults.TestABreakdownTurnsFinalOnceANodeThatVanishedAfterACloseIsWrittenOff`, expected to fail.

@@ -49,9 +49,13 @@ func (w *writers) writeFor(span time.Duration) time.Duration {
 
 // read returns a window as the first node has it, and how many confirmed writes it lacks.
 func (w *writers) read(end, span time.Duration) (result node.Result, lacks int) {
+	return w.ask(node.Ask{End: end, Window: span, Once: true})
+}
+
+func (w *writers) ask(window node.Ask) (result node.Result, lacks int) {
 	done := false
 	w.With(0, func(n *node.Node, now clock.Time) {
-		n.Read(now, node.Ask{End: end, Window: span, Once: true}, func(r node.Result, err error) {
+		n.Read(now, window, func(r node.Result, err error) {
 			testtool.Must(w.t, err)
 			result, done = r, true
 		})

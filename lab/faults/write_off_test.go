@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -85,6 +86,28 @@ func TestEphemeralNodesThatVanishAreWrittenOffWhenTheyAgeOut(t *testing.T) {
 		w.expectWrittenOff(end+time.Minute, time.Minute, 2, 1)
 		w.expectWrittenOff(later, 8*time.Minute, 2, 1)
 		w.expectWrittenOff(later, time.Minute, 0, 0)
+	})
+}
+
+// Only the live answer has the node's last write, and that is not kept by region.
+func TestABreakdownTurnsFinalOnceANodeThatVanishedAfterACloseIsWrittenOff(t *testing.T) {
+	known.Bug(t, "A window by region can stay owed after its node is written off", "the breakdown is not final", func(t *testing.T) {
+		inEachSize(t, func(t *testing.T, s *scenario.Scenario, last int) {
+			w := startEphemeral(t, s, 3*time.Minute)
+			end := w.settle()
+			w.killOnceCounted(last)
+			w.writeFor(8 * time.Minute)
+			if r, lacks := w.read(end, time.Minute); !r.Final || r.Window.WrittenOff != 1 || lacks != 0 {
+				known.Errorf(t, "the fleet's minute lacks %d writes, and is %+v", lacks, r.Window)
+			}
+			r, lacks := w.ask(node.Ask{End: end, Window: time.Minute, ByRegion: true, Once: true})
+			if lacks != 0 && r.Status != node.Partial {
+				known.Errorf(t, "the breakdown lacks %d writes, and is %v", lacks, r.Status)
+			}
+			if !r.Final {
+				t.Errorf("the breakdown is not final: %+v", r.Window)
+			}
+		})
 	})
 }
 

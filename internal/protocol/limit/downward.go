@@ -16,6 +16,11 @@ import (
 const (
 	// A node that starts asks a peer every askGap. Once none has sent it more for catchUpWait, it decides quotas by what it has.
 	askGap, catchUpWait = 400 * time.Millisecond, 3 * time.Second
+	// ledgerWait is how long it waits from its first list, which shows that some node had the whole ledger.
+	// Its peers may have started with it, and have nothing more to send for a while.
+	ledgerWait = 20 * time.Second
+	// longestPause is how long a root that waits makes no list. The ledgers of busy peers always have news, so only a list may end the wait.
+	longestPause = time.Minute
 	// overdue is the share of an epoch, from its answer, after which a node asks for the list.
 	overdue = 0.35
 	// maxReferrals is how many a node follows as it starts.
@@ -32,13 +37,15 @@ type downward struct {
 	isBehind bool
 	// isInStep is set while the ledger has all that the root had when it made the list in force.
 	isInStep bool
+	// currentIn is the last round whose ledger it has. A node with limits is in every round, so one that brings it no list has had none.
+	currentIn int64
 	// askAt is when the node may next ask, and askedFor the last epoch whose list it has asked for.
 	askAt    time.Duration
 	askedFor int64
-	// catchUpBy is zero once the gate decides quotas.
-	catchUpBy time.Duration
-	referrals int
-	fetch     fetch
+	// catchUpBy is zero once the gate decides quotas. waitingSince is when it was last set from zero.
+	catchUpBy, waitingSince time.Duration
+	referrals               int
+	fetch                   fetch
 }
 
 // fetch is a comparison of ledgers that takes several pages. A node makes one at a time, since others would bring the same pages.
@@ -69,10 +76,14 @@ func (s *Service) adopt(peer link.Peer, has rank) {
 
 // enforce puts a list in force, and passes it on.
 func (s *Service) enforce(l *list, isInStep bool) {
-	s.list, s.down.isBehind, s.down.isInStep = l, false, isInStep
+	d := &s.down
 	if isInStep {
+		d.currentIn = min(max(d.currentIn, l.epoch), s.open-1)
 		s.caughtUp()
+	} else if s.list.epoch == 0 && (d.catchUpBy != 0 || s.version == 0) { // A node with no limits may be the root.
+		s.waitForLedger(s.Now.Mono + ledgerWait)
 	}
+	s.list, d.isBehind, d.isInStep = l, false, isInStep
 	s.gate.enforce(l)
 	s.diagnose()
 	s.passDown()
@@ -132,7 +143,10 @@ func (s *Service) askFrom(peer link.Peer, shard byte) {
 func (s *Service) isFetching() bool { return s.Now.Mono < s.down.fetch.until }
 
 // isCurrent reports whether the node has the ledger of one of the last two rounds.
-func (s *Service) isCurrent() bool { return s.down.isInStep && s.list.epoch >= s.open-2 }
+func (s *Service) isCurrent() bool { return s.down.isInStep && s.down.currentIn >= s.open-2 }
+
+// isAwaitingLedger reports whether the node is catching up, and knows from a list that another has had more.
+func (s *Service) isAwaitingLedger() bool { return s.down.catchUpBy != 0 && s.list.epoch != 0 }
 
 // Refer takes a message for a node that has no current ledger. It sends a peer that asks for one on towards the root,
 // since few nodes may have limits, and the root then has their ledger.
@@ -166,7 +180,10 @@ func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
 	if shard == 0 && has == (rank{}) {
 		most = firstPage
 	}
-	p := s.gate.Ledger.differing(&checksums, shard, most)
+	var p page
+	if !s.isAwaitingLedger() || !s.isFetching() { // Otherwise its part would only keep the peer from fetching the whole.
+		p = s.gate.Ledger.differing(&checksums, shard, most)
+	}
 	body := appendRank(wire.AppendBool([]byte{formState, p.next}, s.isCurrent() && p.next == 0), s.list.rank)
 	body = wire.AppendBytes(wire.AppendBytes(body, encoded), p.shards)
 	s.deliver(from, appendPostings(body, p.postings), s.part(1))
@@ -183,6 +200,7 @@ func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
 	s.gate.Ledger.expire(s.closedAt())
 	if s.followPage(from, p.next, hasRisen); isInStep {
 		s.down.isInStep = s.down.isInStep || has == s.list.rank
+		s.down.currentIn = max(s.side.Epoch, s.open-2)
 		s.caughtUp()
 	}
 	if len(encoded) == 0 {
@@ -207,8 +225,17 @@ func (s *Service) followPage(from link.Peer, next byte, hasRisen bool) {
 		s.askFrom(from, next)
 	}
 	if hasRisen && d.catchUpBy != 0 { // If this peer fails, or is not current itself, others are asked next.
-		d.catchUpBy = max(d.fetch.until, now) + catchUpWait
+		s.waitForLedger(max(d.fetch.until, now) + catchUpWait)
 	}
+}
+
+// waitForLedger begins or lengthens the time in which the node asks peers for the ledger.
+func (s *Service) waitForLedger(until time.Duration) {
+	d := &s.down
+	if d.catchUpBy == 0 {
+		d.waitingSince, d.referrals = s.Now.Mono, 0
+	}
+	d.catchUpBy = max(d.catchUpBy, until)
 }
 
 func (s *Service) caughtUp() {
@@ -219,14 +246,11 @@ func (s *Service) caughtUp() {
 // stepAsking fetches the list from any peer when the node has just started, or its parent has not brought it.
 func (s *Service) stepAsking() time.Duration {
 	d, now := &s.down, s.Now.Mono
-	if d.catchUpBy != 0 && (now >= d.catchUpBy || s.Alone()) {
-		s.caughtUp()
-	}
 	due := clock.Never
 	switch {
-	case s.version == 0:
-	case d.catchUpBy != 0:
+	case d.catchUpBy != 0 && s.version != 0 || s.isAwaitingLedger():
 		due = d.askAt
+	case s.version == 0:
 	case s.isAnswered() && s.list.epoch < s.side.Epoch && d.askedFor != s.side.Epoch && s.up.isReleased:
 		due = max(s.sideAt+s.part(overdue), d.askAt)
 	}

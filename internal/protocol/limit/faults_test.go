@@ -319,6 +319,90 @@ func TestANewAgentAdmitsNoSpentKeyWhileALargeLedgerArrives(t *testing.T) {
 	}
 }
 
+// replaceAllBut stops the machines from the given one on, and starts them together on empty disks, so long after a close.
+func (w *world) replaceAllBut(kept, all int, afterClose time.Duration) {
+	for machine := kept; machine < all; machine++ {
+		w.Stop(machine)
+	}
+	w.run(2*epoch+afterClose-w.Now()%epoch, nil)
+	for machine := kept; machine < all; machine++ {
+		w.Wipe(machine)
+		w.Start(machine, scenario.EmptyDisk)
+	}
+}
+
+// untilAllDecide returns how long it takes for all machines to admit a new key. It calls each when a machine first does,
+// and goes on spending new keys there.
+func (w *world) untilAllDecide(all int, each func(machine int)) time.Duration {
+	began, deciding := w.Now(), map[int]bool{}
+	for ; len(deciding) < all; w.run(time.Second/20, nil) {
+		if w.Now() > began+8*epoch {
+			w.t.Fatalf("only %d machines decide quotas after %v", len(deciding), w.Now()-began)
+		}
+		for machine := range all {
+			if w.admits(machine, fmt.Sprint("new", machine, w.Now()), 1) && !deciding[machine] {
+				deciding[machine] = true
+				each(machine)
+			}
+		}
+	}
+	return w.Now() - began
+}
+
+func TestAgentsThatAreMostlyNewAdmitNoSpentKey(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	const all, kept, keys = 24, 3, 20_000
+	keyOf := func(i int) string { return fmt.Sprintf("%032x", ident.Mix(uint64(i), 1, 2)) }
+	for afterClose := time.Second; afterClose < epoch; afterClose += 2 * time.Second {
+		t.Run(afterClose.String(), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, scenario.Options{Seed: uint64(afterClose / time.Second), Nodes: all, Day: scenario.Lossy, Bandwidth: new(4e6)}, quotaOf(1))
+			w.run(3*epoch, nil)
+			for i := range keys {
+				w.admits(i%kept, keyOf(i), 1)
+			}
+			w.run(8*epoch, nil)
+			w.replaceAllBut(kept, all, afterClose)
+			t.Log("all decide after", w.untilAllDecide(all, func(machine int) {
+				for i := range keys {
+					if w.admits(machine, keyOf(i), 1) {
+						t.Fatalf("#%d admits a spent key at %v", machine, w.Now())
+					}
+				}
+			}))
+		})
+	}
+}
+
+func TestAWhollyNewFleetSoonDecidesQuotas(t *testing.T) {
+	t.Parallel()
+	for afterClose := time.Second; afterClose < epoch; afterClose += 2 * time.Second {
+		w := newWorld(t, scenario.Options{}, quotaOf(1))
+		w.run(epoch, nil)
+		w.replaceAllBut(0, nodes, afterClose)
+		if took := w.untilAllDecide(nodes, func(int) {}); took > 4*time.Second {
+			t.Errorf("a fleet that starts %v after a close decides after %v", afterClose, took)
+		}
+	}
+}
+
+func TestNewAgentsDecideQuotasThoughTheLedgerVanishesAsTheyFetchIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, scenario.Options{}, quotaOf(1))
+	w.run(3*epoch, nil)
+	for i := range 10_000 {
+		w.admits(0, fmt.Sprint("customer-", i), 1)
+	}
+	w.run(4*epoch, nil)
+	w.replaceAllBut(1, nodes, epoch/2)
+	w.run(time.Second, nil)
+	w.Kill(0)
+	w.Wipe(0)
+	w.Start(0, scenario.EmptyDisk)
+	t.Log("all decide after", w.untilAllDecide(nodes, func(int) {}))
+}
+
 func TestUseOutlastsTheNodesThatAdmittedIt(t *testing.T) {
 	t.Parallel()
 	const quota = 3000

@@ -58,7 +58,7 @@ type Service struct {
 func NewService(h Host, g *Gate) *Service {
 	s := &Service{Host: h, gate: g, open: h.Epochs.At(h.Now.Wall), list: &list{}}
 	s.up = upward{pile: map[Subject]*count{}, usual: map[Subject]float64{}, receipts: map[receipt]int64{}, calledIn: s.open}
-	s.down.catchUpBy = h.Now.Mono + catchUpWait
+	s.waitForLedger(h.Now.Mono + catchUpWait)
 	return s
 }
 
@@ -68,7 +68,7 @@ func (s *Service) Gate() *Gate { return s.gate }
 // Use replaces the node's rules. It keeps them, and the caller has checked them.
 func (s *Service) Use(rules []Rule) {
 	if s.version == 0 && len(rules) > 0 && !s.isCurrent() {
-		s.down.catchUpBy, s.down.referrals = s.Now.Mono+catchUpWait, 0
+		s.waitForLedger(s.Now.Mono + catchUpWait)
 		s.gate.setCaughtUp(false)
 	}
 	s.gate.use(rules)
@@ -83,6 +83,9 @@ func (s *Service) Answered(side Side) {
 	}
 	if side.Epoch > s.side.Epoch {
 		s.sideAt = s.Now.Mono
+	}
+	if s.version != 0 && side.Epoch == s.down.currentIn+1 {
+		s.down.currentIn++
 	}
 	s.side = side
 	s.advance(side.Epoch)
@@ -116,6 +119,9 @@ func (s *Service) Step() time.Duration {
 	next := s.stepDeliveries()
 	if s.Stopping() {
 		return min(next, s.handOver())
+	}
+	if by := s.down.catchUpBy; by != 0 && (s.Now.Mono >= by || s.Alone()) {
+		s.caughtUp()
 	}
 	if s.isAnswered() {
 		next = min(next, s.stepRound())

@@ -335,7 +335,9 @@ func (s *Service) stepRoot() time.Duration {
 	u.isDue, u.news = false, nil
 	// A side that has only just lost most of the fleet is often back by the next epoch. So the list stands, and the counts are carried.
 	isJustCut := s.list.epoch == side.Epoch-1 && 2*side.Counted < s.list.nodes
-	if s.list.epoch >= side.Epoch || isJustCut || !s.takesPart() {
+	// So it does while the root is catching up, since its peers would take its ledger for whole.
+	isCatchingUp := s.down.catchUpBy != 0 && s.Now.Mono < s.down.waitingSince+longestPause
+	if s.list.epoch >= side.Epoch || isJustCut || isCatchingUp || !s.takesPart() {
 		return clock.Never
 	}
 	reports, wait := u.versions.nodes(), max(s.part(rootWait), min(leastRootWait, s.part(lastWait)))

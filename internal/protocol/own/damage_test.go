@@ -1,6 +1,7 @@
 package own_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/own"
+	"peerstat/internal/testtool"
 )
 
 // damage spoils a byte of a file, or cuts it short.
@@ -91,6 +93,39 @@ func TestAfterDamageNoRetryOfALostWriteIsADuplicateAndNoneCountsTwice(t *testing
 		if times := n.times(); strings.Contains(times, "2") || strings.Contains(times[refused:], "0") || refused > 0 && damaged == nil {
 			t.Errorf("seed %d: with %q damaged, %d retries are refused, and the writes count %s times", seed, damaged, refused, times)
 		}
+	}
+}
+
+// A full disk can take the table of feeders, in a block that has room, and not the entries that it lists.
+func TestARetryThatIsRefusedAfterACrashOnAFullDiskIsToldWhy(t *testing.T) {
+	refusals := 0
+	for seed := range uint64(200) {
+		n, random, fitted := &numbered{host: newHost(t)}, rand.New(rand.NewPCG(seed, 5)), map[string][]byte{}
+		n.run(random, 1+random.IntN(6), math.MaxInt)
+		for _, name := range n.rowFiles("") {
+			fitted[name], _ = n.disk.Dir("log").Read(name)
+		}
+		n.run(random, 1+random.IntN(6), math.MaxInt)
+		for _, name := range n.rowFiles("") {
+			if data, isOld := fitted[name]; isOld {
+				n.replace(name, data)
+			} else {
+				testtool.Must(t, n.disk.Dir("log").Remove(name))
+			}
+		}
+		n.start(false)
+		refused := n.retryAll()
+		if times := n.times(); strings.Contains(times, "2") || strings.Contains(times[refused:], "0") {
+			t.Errorf("seed %d: %d retries are refused, and the writes count %s times", seed, refused, times)
+		}
+		if _, err := n.book.Seen(own.Feeder{ID: "f", Sequence: 1}); err != nil {
+			if refusals++; !strings.Contains(err.Error(), "full disk") {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		}
+	}
+	if t.Log(refusals, "refusals"); refusals == 0 {
+		t.Error("no retry is refused")
 	}
 }
 

@@ -54,7 +54,7 @@ type ForgottenError struct {
 }
 
 func (e *ForgottenError) Error() string {
-	return fmt.Sprintf("feeder %q is at sequence number %d, and it is no longer known whether %d was taken: its numbers have too many gaps, or the write log was damaged. Go on consecutively, or use a new id", e.ID, e.Highest, e.Sequence)
+	return fmt.Sprintf("feeder %q is at sequence number %d, and it is no longer known whether %d was taken: its numbers have too many gaps, or the write log lost entries to damage or to a crash on a full disk. Go on consecutively, or use a new id", e.ID, e.Highest, e.Sequence)
 }
 
 type feeders struct {

@@ -55,7 +55,9 @@ export class Nodes {
     ];
     say(byId("fleet-note"), notes.filter(Boolean).join(" "));
     const problems = (m) => (m.problems ?? []).map((p) => element("div", {}, element("b", {}, p.code), " ", p.message));
-    const row = (m) => [m.name || "?", m.region, m.version || "?", m.state, element("div", {}, ...(m.problems ? problems(m) : [m.state === "silent" ? "?" : NONE]))];
+    // Unless the nodes that did not answer are the silent ones, any may be among them.
+    const mayBeUnheard = health?.unheard > (reply?.members ?? []).filter((m) => m.state === "silent").length;
+    const row = (m) => [m.name || "?", m.region, m.version || "?", m.state, element("div", {}, ...(m.problems ? problems(m) : [m.state === "silent" || mayBeUnheard ? "?" : NONE]))];
     table("nodes", ["Node", "Region", "Version", "State", "Problems"], (reply?.members ?? []).map(row), 5);
   }
 
