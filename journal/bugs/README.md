@@ -6,7 +6,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
-| [final-on-both-sides-of-a-cut](final-on-both-sides-of-a-cut.md#open-a-redeploy-on-empty-disks-inside-the-cut) | Both sides call old minutes final if 90% of a fleet restarts inside a cut, and is then redeployed there on empty disks. |
 | [a-backlog-that-outlasted-its-promise](a-backlog-that-outlasted-its-promise.md) | By the code, a recorder that is behind does not flag a metric that first appears in its backlog. |
 | [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | A day that e10c37fd had half evicted can lose late writes. |
 | [wakes-at-heavy-loss](wakes-at-heavy-loss.md) | At 60% loss nodes take so much CPU that some schedules cannot be simulated in three minutes. |
