@@ -110,5 +110,5 @@ After over `--forget-after` with no quorum, as in a long power cut, a majority i
 ## Open: a redeploy on empty disks inside the cut
 
 Only a node with saved state waits to hear the nodes that it remembers. Say that 90% of a fleet stops cleanly while one node runs on, and starts inside a cut. If each of those is then replaced in turn on an empty disk, inside the same cut, none waits any longer, and both sides call old minutes final.
-The simulator showed that in 5 of 12 such runs, with 5 to 20 nodes. Eight other ways to restart, such as one empty disk, old disks or a second crash, gave no such minute in 96 runs.
+The simulator showed that in all 5 such runs, with 10 to 20 nodes, and in none of 7 in which under 90% restarted. Eight other ways to restart, such as one empty disk, old disks or a second crash, gave no such minute in the same 12 fleets.
 The successors learn of the absent node from their peers, so this can be mended: a node could take over the wait from a total that has `MissesPeers`. That has not been tried. Its risk is an endless wait: in a large autoscaled fleet some node is always silent, so newcomers could hand the wait on for ever.
