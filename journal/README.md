@@ -176,6 +176,7 @@ These decisions shape the rest.
 | [quick-tests](quick-tests.md) | Which tests run in five minutes, and why is there one launcher? |
 | [stalled-tests](stalled-tests.md) | How do tests of real agents bear a stall, and which can still fail by chance? |
 | [ci-side-by-side](ci-side-by-side.md) | Where does CI's time go, and which checks get cores of their own? |
+| [measuring-0.2.0](measuring-0.2.0.md) | Which runs are behind the performance page? |
 | [black-box-audit](black-box-audit.md) | Do the promises hold when checked from outside? |
 
 ## Earlier engines
