@@ -55,6 +55,7 @@ These decisions shape the rest.
 | [zone-sums](zone-sums.md) | What does the root of thousands of sites get and send, and where are their breakdowns kept? |
 | [where-the-time-goes](where-the-time-goes.md) | In which phase do 20,000 and 200,000 real agents wait, and why are the last ones last? |
 | [a-hundred-thousand-agents](a-hundred-thousand-agents.md) | Does the dense day hold at 100,000 real agents, and does it help if slow hosts step aside? |
+| [the-last-dense-days](the-last-dense-days.md) | What do 20,000 and 100,000 real agents do on 0.2.0, beside earlier releases and through a cut and a power cut? |
 | [twenty-thousand-agents](twenty-thousand-agents.md) | Do 20,000 real agents get their answer in 1.5 s, and on real disks? |
 | [the-last-revision](the-last-revision.md) | Why did a few nodes miss an epoch's last revision on starved hosts? |
 | [starved-writes-and-starts](starved-writes-and-starts.md) | Why did writes and starts fail on starved hosts, and do agents queue for a shared disk? |

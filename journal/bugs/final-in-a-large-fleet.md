@@ -48,7 +48,26 @@ These are simulated at 10% loss, one run each, with a read every 10 s. Crashed n
 | 2 of 1,350; 12% for 21 epochs | Not run | 120 to 180 s |
 | 40 of 70; the same | Not run | 120 to 180 s |
 
-A minute with a crash is never final before 120 s. Neither fix has run on a large fleet of real agents.
+A minute with a crash is never final before 120 s.
+
+## Open: a few gaps remain at 100,000
+
+**With both fixes, [100,000 real agents](../the-last-dense-days.md) still had no final minute.** All 221 reads were exact and said `owed: 6`, two to four minutes after their minutes' ends. So the small block was a cause, but not the only one.
+`waiting_for` counted 4 for the first minute and 6 for the next two, and had no names. That is two or three gaps of vacant ids. A whole block would have given 32.
+
+A gap stays if the node at a block's edge, or both neighbours of a gap, never cover it. A node covers only at a close at which its copy of the names is not marked as behind.
+We printed the nodes that had not covered for six epochs, in simulated fleets of 5,000 in two regions:
+
+| Day | Such nodes |
+| --- | --- |
+| Ordinary, at 10% loss | None |
+| Unequal, with slow cores at 1.2 or 1.5 times the cost | 2 and 11, for one epoch |
+| Unequal, at twice the cost | 306, of which the last covered after 13 epochs |
+
+Those that we looked at were strained, had all their names, and were marked as behind. A strained node tries an exchange only every third or fourth epoch, and a late total or roll marks it again before the next close.
+In the real run some machine was over 60% busy in every epoch, and most of the time one had lost over 40% of its CPU. So that is the likely cause, but the real agents were not inspected.
+
+A mend could cover as soon as an exchange ends, and not only at a close. A wrong cover gives a false final, and there was no time to test one, so it was not built.
 
 ## What is left
 
