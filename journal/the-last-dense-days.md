@@ -53,3 +53,7 @@ That is within [what a receipt promises](../docs/settlement.md), but a sum canno
 
 In the epochs with crashes the busiest machine was 75 to 95% busy, and one lost 30 to 55% of its CPU. The run had 2,315 failed writes, and one of those costs its epoch.
 Totals took 8 to 12 KB a node in those epochs, in three to five versions. [No minute was final](bugs/final-in-a-large-fleet.md#open-a-few-gaps-remain-at-100000).
+
+## One more question
+
+The simulator has since shown why two neighbours can leave a gap for good, and that is mended. It also shows slow hosts that cover late. Are minutes of 100,000 real agents final now, or do those hosts keep them owed? That takes the 80 machines once more.

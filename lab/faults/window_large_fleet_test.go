@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,4 +62,16 @@ func TestANodeThatKeepsCrashingReopensNoOldMinute(t *testing.T) {
 			w.expectFinal(w.writeFor(w.s.Epoch)-2*time.Minute, time.Minute, 0)
 		}
 	}
+}
+
+// The nodes that add up other regions for the root have no parent or child in their own roster shard, so no rider comes from there.
+func TestMinutesTurnFinalThoughTheTopOfALargeRegionHearsNoNeighbour(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	s := inRegions(t, lossy, append([]int{1100}, slices.Repeat([]int{3}, 39)...)...)
+	w := &writers{startWith(t, s, sim.Options{Unfed: true, Unchecked: true, NoContacts: true, Cores: 2}), map[int64]int{}}
+	w.until(w.midway(1))
+	first := w.writeFor(2 * time.Minute)
+	w.writeFor(time.Minute)
+	w.expectFinal(first, 2*time.Minute, 0)
 }

@@ -264,6 +264,9 @@ func (r *Roster) handleEntries(from link.Peer, body []byte, routed bool) error {
 		if routed && p.turn == checking && h.prefix.Has(from.ID) && !from.Reachable() {
 			h.guest = from
 		}
+		if h == r.home && p.turn >= answering && p.prefix == h.prefix && h.prefix.Has(from.ID) {
+			h.met = max(h.met, min(epoch, r.closed))
+		}
 		if answer, ok := r.takePart(h, p, flags, epoch); ok && from.ID != r.self {
 			answers = append(answers, answer)
 		} else if reminder, ok := r.remind(h, from.ID, p); ok && routed {

@@ -108,7 +108,7 @@ type held struct {
 	known, falls int
 	// version is the last epoch in which it agreed with a majority's census, and rolled the last whose whole roll it has seen.
 	version, rolled int64
-	// met is the last epoch in which a rider came from another node of the shard. The top of a large region may get none.
+	// met is the last epoch in which a rider or an answer came from another node of the shard. The top of a large region may get no rider.
 	met int64
 	// sawNearlyAll is set if the total of the epoch rolled had nearly all of the region, and the census had the names of the rest.
 	sawNearlyAll bool
