@@ -51,3 +51,30 @@ These are of `955c488e`. The page has their commands, first and bytes.
 
 At 200,000, first was 1.01, 1.02 and 1.04 s by epoch, the mean 11.1, 11.0 and 16.2 KB, and the busiest 907, 523 and 469 KB. In the three unmeasured epochs of the start, the busiest node sent 5.6, 2.9 and 2.8 MB, and the mean node 47, 71 and 201 datagrams.
 The lag at 10,000 was not traced. On the starved day first was 12 s, and on the cold day 3.5, 5.3 and 4.2 s.
+
+## Random faults
+
+I planned 7,500 schedules, on seeds 7100000 to 7107499, in blocks of 50 with one core each. `ac96335f` finished all blocks but one. `955c488e` shared its first run with large simulations, and had finished 90 blocks when its time ran out.
+Only those 90 are compared. Some of the others were cut off for being slow, so the sample leans to quick schedules.
+
+| Mode | First seed | Compared | Promise 3 broken at `955c488e` | At `ac96335f` |
+| --- | --- | --: | --- | --- |
+| `mixed` | 7100000 | 900 of 1,800 | | |
+| `mixed --series 200` | 7101800 | 700 of 900 | 7101831 | |
+| `shapes` | 7102700 | 0 of 1,800 | Not run | None in all 1,800 |
+| `shapes --series 200` | 7104500 | 750 | 7104771, 7105020 | 7105110 |
+| `restarts` | 7105250 | 150 | | |
+| `slow` | 7105400 | 300 | 7105468 | |
+| `slow --series 200` | 7105700 | 50 of 150 | | |
+| `stops`; with series | 7105850; 7106050 | 200; 100 | | |
+| `plain`; with series | 7106150; 7106450 | 300; 150 | | |
+| `broken-links`; with series | 7106600; 7106900 | 300; 150 | | |
+| `short` | 7107050 | 300 | 7107129, 7107221 | Ten |
+| `short --series 200` | 7107350 | 150 | 7107352, 7107357, 7107368, 7107375, 7107387, 7107405, 7107489, 7107495 | Ten |
+
+The whole gain is in the mode `short`. In the others, four against one is too few to tell a regression from chance.
+
+**A new failure.** On seeds 7106215, 7106904, 7102114, 7102376 and 7102591, one node called a live answer final 14 s before its deadline. `ac96335f` passes all five.
+I replayed the first two. That node's clock steps back by 13 s just after a close, and forward again 8 or 9 s later. The answer did not change afterwards, but a revision could have come. It was not bisected.
+
+On seed 7104834 both releases expect one node too many. `ac96335f` also fails that rule on 7102887, which the other did not reach.
