@@ -10,8 +10,8 @@ One machine holds 3,500 agents, with equal cores and no distance, so it cannot a
 
 ## The answers
 
-**20,000 agents now hold nearly every epoch, and 100,000 hold when calm. Neither has its answer in 1.5 or 2 s with crashes, and no minute of 100,000 was final.** So 200,000 were not run. No answer was found wrong.
-[The performance page](../docs/contributing/performance.md#the-dense-day) has the figures. These were all the runs, eleven in all, and no machine was replaced. The 80 include the 16. They took about 190 core-hours.
+**20,000 agents now hold nearly every epoch, and 100,000 hold when calm. Neither has its answer in 1.5 or 2 s with crashes.** So 200,000 were not run. No answer was found wrong.
+[The performance page](../docs/contributing/performance.md#the-dense-day) has the figures. These were all the runs, twelve with the last question's, and no machine was replaced. The first 80 include the 16. They took about 295 core-hours.
 
 ### Three releases in turn
 
@@ -52,8 +52,19 @@ That is within [what a receipt promises](../docs/settlement.md), but a sum canno
 | The busy processes', and the next | 11,787 and 1,258 |
 
 In the epochs with crashes the busiest machine was 75 to 95% busy, and one lost 30 to 55% of its CPU. The run had 2,315 failed writes, and one of those costs its epoch.
-Totals took 8 to 12 KB a node in those epochs, in three to five versions. [No minute was final](bugs/final-in-a-large-fleet.md#open-a-few-gaps-remain-at-100000).
+Totals took 8 to 12 KB a node in those epochs, in three to five versions. [No minute was final](bugs/final-in-a-large-fleet.md#gateways-that-never-covered).
 
 ## One more question
 
 The simulator has since shown why two neighbours can leave a gap for good, and that is mended. It also shows slow hosts that cover late. Are minutes of 100,000 real agents final now, or do those hosts keep them owed? That takes the 80 machines once more.
+
+**They are final.** On fa3e640c and 80 other machines, all 240 reads of three minutes were exact and final, 135 to 260 s after their ends. It held 16 of the first 24 epochs and the seven after them, with 674 failed writes.
+
+| Epochs | What went wrong |
+| --- | --- |
+| The first | It lacked 577 nodes. |
+| Two with pauses | One node ended on another answer, and one epoch also lacked a node. |
+| Three with crashes | The whole answer came after 11 s, and 1,132 to 1,773 nodes missed it. |
+| The fourth with crashes; the one after the busy processes | They lacked 1 and 59. |
+
+So what is left at this size is the epoch with crashes. Its last nodes come in so late that the revision cannot reach everyone. We did not trace which nodes those are.

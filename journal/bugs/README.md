@@ -6,7 +6,6 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
-| [final-in-a-large-fleet](final-in-a-large-fleet.md#open-a-few-gaps-remain-at-100000) | Minutes of 100,000 real agents are exact, and stay owed for a few ids that have no name. |
 | [the-fleets-problems](../the-fleets-problems.md) | With about 900 crashed names, `members` can run out of time, and count half of the running nodes as unheard. |
 | [a-backlog-that-outlasted-its-promise](a-backlog-that-outlasted-its-promise.md) | By the code, a recorder that is behind does not flag a metric that first appears in its backlog. |
 | [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | A day that e10c37fd had half evicted can lose late writes. |

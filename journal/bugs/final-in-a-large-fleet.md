@@ -1,7 +1,7 @@
 # Minutes of a large fleet that did not turn final
 
 **Found by** [100,000 real agents](../a-hundred-thousand-agents.md). All 320 reads of minutes that were two to three minutes old were exact, and said `owed: 6`. At 20,000 nearly all were final.
-There were two causes. Each is a rare event at one node, which a large fleet always has somewhere.
+There were three causes. Each is a rare event at one node, which a large fleet always has somewhere.
 
 ## A block that is small by chance
 
@@ -50,7 +50,7 @@ These are simulated at 10% loss, one run each, with a read every 10 s. Crashed n
 
 A minute with a crash is never final before 120 s.
 
-## Open: a few gaps remain at 100,000
+## Gateways that never covered
 
 **With both fixes, [100,000 real agents](../the-last-dense-days.md) still had no final minute.** All 221 reads were exact and said `owed: 6`, two to four minutes after their minutes' ends. So the small block was a cause, but not the only one.
 `waiting_for` counted 4 for the first minute and 6 for the next two, and had no names. That is two or three gaps of vacant ids. A whole block would have given 32.
@@ -64,13 +64,19 @@ We printed the nodes that had not covered for six epochs, in simulated fleets of
 | Unequal, with slow cores at 1.2 or 1.5 times the cost | 2 and 11, for one epoch |
 | Unequal, at twice the cost | 306, of which the last covered after 13 epochs |
 
-Those that we looked at were strained, had all their names, and were marked as behind. A strained node tries an exchange only every third or fourth epoch, and a late total or roll marks it again before the next close.
-In the real run some machine was over 60% busy in every epoch, and most of the time one had lost over 40% of its CPU. So that is the likely cause, but the real agents were not inspected.
+Those that we looked at were strained, and put off their exchanges. We took that for the cause and wrote a patch for it, which was wrong: two regions have no gateways.
 
-A mend could cover as soon as an exchange ends, and not only at a close. A wrong cover gives a false final, and there was no time to test one, so it was not built.
+**Cause.** A healthy simulated fleet of 48,000 in 40 regions had ten such nodes, in five pairs of close ids, all in one region. A gateway sends straight to its region's best, so no rider comes from its own block.
+Each close marked it as behind for that, just before it would have covered. Its exchange was answered a moment later, in vain. Gateways are the nodes nearest to a point, so the two of a pair can be both neighbours of a gap.
+
+**Fix.** An answer to an exchange, from a node of the same block, counts as a rider does. A gateway then covers at every other close. That fleet of 48,000 had no such node afterwards, and the same waits and mean bytes.
+On 100,000 real agents, all 240 reads were then exact and final.
+
+**Test.** `faults.TestMinutesTurnFinalThoughTheTopOfALargeRegionHearsNoNeighbour` has one region of 1,100 and 39 of three. It failed in three draws of three without the fix.
 
 ## What is left
 
+- A strained node puts off its exchanges, and so can cover two minutes late.
 - Under steady crashes, some rows of nearly every minute take 90 s to reach the history. We guess that a cache's one keeper crashed with them unsaved, and that its senders learned so only with the next minute's rows. Two such losses in a row would take 150 s.
 - A final minute was `owed` or open again for 20 to 30 s in two of the runs. That fits a crash of a keeper, but was not traced.
 - In `TestAMinuteWhoseRowsWereLostWithAllTheirKeepersTurnsFinal`, what stays uncovered is the vacant ids between the two lost regions. A region's write-off covers only its own ids. To cover up to its neighbours needs to know which regions ran then, and the roster has only those of now.
