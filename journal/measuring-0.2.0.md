@@ -46,11 +46,24 @@ These are of `955c488e`. The page has their commands, first and bytes.
 | Stall, 1,000 | 1.24 | 4.45 | 1.05 |
 | Real, 1,000 | 0.49 | 3.25 | 1.29 |
 | Real, 10,000 | 6.15 | 8.82 | 0.97 |
+| Real, 50,000 | 1.87 | Not kept | 0.75 |
 | Real, 200,000 | 0.82 | 3.73 | 0.81 |
+| 50,000 in 4,000 sites, named | 2.62 | Not kept | 1.37 |
+| The same, unnamed | 5.58 | Not kept | 1.33 |
+| 30,000 in 10,000 sites | Never | Never | 1.12 |
+| Labelled, 10,000 | 2.91 | Not kept | 61 |
 | 250,000 series, 300 | 1.18 | 3.56 | 148 |
 
 At 200,000, first was 1.01, 1.02 and 1.04 s by epoch, the mean 11.1, 11.0 and 16.2 KB, and the busiest 907, 523 and 469 KB. In the three unmeasured epochs of the start, the busiest node sent 5.6, 2.9 and 2.8 MB, and the mean node 47, 71 and 201 datagrams.
 The lag at 10,000 was not traced. On the starved day first was 12 s, and on the cold day 3.5, 5.3 and 4.2 s.
+
+The checker failed four of these runs. None of the causes was traced.
+
+- **4,000 sites, named and unnamed.** In epoch 4 a cut-off side of about 2,000 expected 50,004 and 50,002 nodes, of 50,000 that ever started. The connected side was whole.
+- **10,000 sites.** Epoch 3 counted 29,239 and left out a connected node. Epoch 4 counted 28,446, and three nodes ended on other answers. A node sent 358 datagrams in it.
+- **The labelled day.** The headline counted every connected node, after 4.5 and 5.4 s, but none of 79 readers' epochs ended with every series whole.
+
+The earlier runs in 4,000 sites, in [zones](zones.md#the-targets), had no cut, and were far better. So the cut is the first suspect.
 
 ## Random faults
 
