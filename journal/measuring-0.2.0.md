@@ -88,6 +88,19 @@ Only those 90 are compared. Some of the others were cut off for being slow, so t
 The whole gain is in the mode `short`. In the others, four against one is too few to tell a regression from chance.
 
 **A new failure.** On seeds 7106215, 7106904, 7102114, 7102376 and 7102591, one node called a live answer final 14 s before its deadline. `ac96335f` passes all five.
-I replayed the first two. That node's clock steps back by 13 s just after a close, and forward again 8 or 9 s later. The answer did not change afterwards, but a revision could have come. It was not bisected.
+I replayed the first two. That node's clock steps back by 13 s just after a close, and forward again 8 or 9 s later. The answer did not change afterwards, but a revision could have come. The cause is `a0a5b2ee`: two of the seeds pass with it reverted. It stays, since it keeps confirmed writes in the answer when all clocks step back.
 
 On seed 7104834 both releases expect one node too many. `ac96335f` also fails that rule on 7102887, which the other did not reach.
+
+## The crowded day
+
+Three runs of `fa3e640c`, one after another, with 3,360 agents on eight cores.
+
+| Run | Epochs that held | Cores busy in epochs 0 to 3 | Failed writes | Held up, s |
+| --- | --- | --- | --: | --: |
+| 1 | 12 of 16 | 100, 100, 88, 70% | 31 | 71 |
+| 2 | 16 | 40, 57, 59, 46% | 0 | 39 |
+| 3 | 16 | 22, 25, 37, 37% | 0 | 2 |
+
+The first run's first four epochs lacked 2,950, 1,143, 37 and 1 agents. It then recovered by itself, and held through the crashes. So the target of three runs in three is missed.
+`ac96335f` was not run on these cores, and they may be quick enough for it to hold too.
