@@ -7,6 +7,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it shows |
 | --- | --- |
 | [measuring-0.2.0](../measuring-0.2.0.md#random-faults) | A node whose clock alone steps back just after a close calls that answer final early, and `peerstat-lab fuzz` fails such a schedule. Among thousands of sites, a cut-off side can expect a few more nodes than exist. |
+| [the-write-log](../the-write-log.md) | After a crash on a full disk, retries of logged writes can get 400 in place of `duplicate`. An outside check of fa3e640c failed on three such replies. Windows had each write once. |
 | [the-fleets-problems](../the-fleets-problems.md) | With about 900 crashed names, `members` can run out of time, and count half of the running nodes as unheard. |
 | [a-backlog-that-outlasted-its-promise](a-backlog-that-outlasted-its-promise.md) | By the code, a recorder that is behind does not flag a metric that first appears in its backlog. |
 | [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | A day that e10c37fd had half evicted can lose late writes. |
