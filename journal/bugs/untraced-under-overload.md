@@ -48,4 +48,5 @@ None of these has a test yet.
 **Some tests pass only in most runs or draws.**
 
 - These failed at a load of over 60 on 32 cores: the audits, whose stops then take over 3 s; and `TestInstrumentedServices`, [if its agent stalls across a close](otlp-figures-that-were-too-high.md#970-of-1000).
+- On a quiet machine, `TestShortAudit` failed in one of three whole runs of 0.2.0's code: in `short-stops`, one agent exited 4.04 s after SIGTERM, where 3 s is allowed. Agents sent about 1.5 MB each in that epoch, and datagrams were held up by at most 0.21 s. No other promise broke.
 - `TestWindowsOutliveADeployAndAScaleInOnBusyHosts` passed [34 draws of 34](slow-stops-on-busy-hosts.md#reads-were-the-larger-part), but its slowest read took 21 s of the 25 allowed. `TestTheRealDayIsCheap` is within 7% of its ceiling for settlement. The slow crowd's expected failure demands a count of 1,200, which some draws miss. Any change to the protocol draws all three afresh.
