@@ -36,7 +36,7 @@ type Query struct {
 	Metrics []string
 	// Safe turns an answer that is partial, or a window that is unsettled, into one that is not converged. MinCoverage is then 0.9 unless it is set.
 	Safe bool
-	// MinCoverage, from 0 to 1, turns an answer with a metric below it into one that is not converged.
+	// MinCoverage, from 0 to 1, turns an answer with a metric below it into one that is not converged. AnyCoverage sets it to 0.
 	MinCoverage float64
 	// OfCounted makes MinCoverage a share of the counted nodes, so that each side of a partition can meet it.
 	OfCounted bool
@@ -82,6 +82,9 @@ type Query struct {
 	// Limit is how many of the newest answers History returns.
 	Limit int
 }
+
+// AnyCoverage is the MinCoverage of a Safe query for a metric that any number of nodes may write.
+const AnyCoverage = -1
 
 // End is where a window ends, as the parameter end= takes it.
 type End string
@@ -144,7 +147,9 @@ func (q Query) request(route string) request {
 	if q.Safe {
 		r.query.Set("safe", "true")
 	}
-	if q.MinCoverage != 0 {
+	if q.MinCoverage == AnyCoverage {
+		r.query.Set("min_coverage", "0")
+	} else if q.MinCoverage != 0 {
 		r.query.Set("min_coverage", strconv.FormatFloat(q.MinCoverage, 'g', -1, 64))
 	}
 	if q.OfCounted {

@@ -121,7 +121,7 @@ func TestQuestions(t *testing.T) {
 	gate := edit(t, blocks(t, "A canary gate", 1)[0], "5m", "5s") + "echo $?"
 	prints(t, address, edit(t, gate, "canary", "stable"), `\Atrue\n0\n`)
 	prints(t, address, gate, `\Afalse\n1\n`)
-	prints(t, address, blocks(t, "An error ratio", 1)[0], `\A0\.02\n\z`)
+	prints(t, address, edit(t, blocks(t, "An error ratio", 1)[0], "5m", "5s"), `\A0\.02\n\z`)
 	prints(t, address, blocks(t, "Top tenants", 1)[0], `^acme .*\nglobex .*\n(small-.*\n){8}\(other\) `)
 }
 

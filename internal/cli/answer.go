@@ -153,6 +153,7 @@ func (o *answerOptions) parseFractions() (err error) {
 		if o.query.MinCoverage, err = query.Fraction(o.minCoverage); err != nil {
 			return fmt.Errorf("--min-coverage: %w, such as 0.95 or 95%%", err)
 		}
+		o.query.MinCoverage = cmp.Or(o.query.MinCoverage, client.AnyCoverage)
 	}
 	if o.tail != "" {
 		from, err := query.Fraction(o.tail)

@@ -4,6 +4,7 @@ package calendar
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 	_ "time/tzdata" // for hosts and images that have no zone files
 )
@@ -58,16 +59,14 @@ func (u Unit) Period(t time.Time) (start, end time.Time) {
 }
 
 func hourOf(t time.Time) (start, end time.Time) {
-	_, seconds := t.Zone()
-	offset := time.Duration(seconds) * time.Second
+	offset := offsetAt(t)
 	start = t.Add(offset).Truncate(time.Hour).Add(-offset)
 	end = start.Add(time.Hour)
-	from, to := t.ZoneBounds()
-	if from.After(start) {
-		start = from
+	if offsetAt(start) != offset {
+		start = changeBetween(start, t)
 	}
-	if !to.IsZero() && to.Before(end) {
-		end = to
+	if offsetAt(end) != offset {
+		end = changeBetween(t, end)
 	}
 	return start, end
 }
@@ -75,17 +74,28 @@ func hourOf(t time.Time) (start, end time.Time) {
 // StartOfDay returns the first instant of a date, which it normalises as time.Date does.
 // Unlike time.Date it is right where the clocks skip midnight, or show it twice.
 func StartOfDay(year int, month time.Month, day int, zone *time.Location) time.Time {
-	midnight := time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
-	for t := midnight.Add(-24 * time.Hour).In(zone); ; {
-		_, offset := t.Zone()
-		at := midnight.Add(-time.Duration(offset) * time.Second).In(zone)
-		_, change := t.ZoneBounds()
-		switch {
-		case at.Before(t):
-			return t
-		case change.IsZero() || at.Before(change):
-			return at
-		}
-		t = change
+	midnight := time.Date(year, month, day, 0, 0, 0, 0, time.UTC).In(zone)
+	eve := midnight.Add(-24 * time.Hour)
+	start := midnight.Add(-offsetAt(eve))
+	if offsetAt(start) == offsetAt(eve) {
+		return start
 	}
+	change := changeBetween(eve, start)
+	if start = midnight.Add(-offsetAt(change)); start.Before(change) {
+		return change
+	}
+	return start
+}
+
+func offsetAt(t time.Time) time.Duration {
+	_, seconds := t.Zone()
+	return time.Duration(seconds) * time.Second
+}
+
+// changeBetween returns when the clocks change between two times that have different offsets.
+// Time.ZoneBounds is no help: where a zone has a rule for its changes, it also gives the ends of years, and a leap year's a day early.
+func changeBetween(from, to time.Time) time.Time {
+	from = from.Truncate(time.Second)
+	after := func(seconds int) time.Time { return from.Add(time.Duration(seconds) * time.Second) }
+	return after(sort.Search(int(to.Sub(from)/time.Second), func(seconds int) bool { return offsetAt(after(seconds)) != offsetAt(from) }))
 }
