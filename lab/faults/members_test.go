@@ -145,7 +145,8 @@ func TestACrashedNodeAgesOutAmidReplacements(t *testing.T) {
 	f.wantWhole(21, span(0, 5))
 }
 
-func TestAFleetWhoseCrashedHalvesAreReplacedEndsWhole(t *testing.T) {
+// The half that is left looks just like a side of a cut that has grown, so it takes an operator.
+func TestAFleetWhoseCrashedHalvesAreReplacedEndsWholeOnceTheyAreForgotten(t *testing.T) {
 	each(t, map[string][]int{"six": {6}, "with replicas": {40, 20, 10}}, func(t *testing.T, sizes []int) {
 		f := pods(t, sizes...)
 		half := slices.DeleteFunc(slices.Clone(f.all), func(m int) bool { return m < 3 || m%2 == 1 && m > 5 })
@@ -155,6 +156,8 @@ func TestAFleetWhoseCrashedHalvesAreReplacedEndsWhole(t *testing.T) {
 			f.until(f.midway(5 + 4*wave))
 			f.startAll(half, scenario.EmptyDisk)
 		}
+		f.want(26, f.all, len(f.all), len(f.all)+3*len(half))
+		f.obeyNoQuorum(0)
 		f.wantWhole(30, f.all)
 	})
 }

@@ -90,7 +90,7 @@ func TestAFleetThatRestartsTurnsFinalThoughItIsNeverWhole(t *testing.T) {
 	})
 }
 
-func TestAFleetThatRestartsWaitsForADeadNodeUntilItAgesOut(t *testing.T) {
+func TestAFleetThatRestartsWaitsForADeadNodeUntilItIsForgotten(t *testing.T) {
 	t.Parallel()
 	s := openShops(t, func(_ int, cfg *node.Config) { cfg.ForgetAfter = 4 * time.Minute }, 10)
 	s.until(s.midway(s.first))
@@ -99,11 +99,16 @@ func TestAFleetThatRestartsWaitsForADeadNodeUntilItAgesOut(t *testing.T) {
 	s.Kill(9)
 	s.stopFor(20*time.Second, span(0, 9))
 	s.startAll(span(0, 9), scenario.SameDisk)
-	s.until(s.Now() + time.Minute)
-	if s.finalSides(span(0, 9)) != nil {
-		t.Error("the minute is final, though the last node may run beyond a cut")
+	for _, wait := range []time.Duration{time.Minute, 5 * time.Minute} {
+		if s.until(s.Now() + wait); s.finalSides(span(0, 9)) != nil {
+			t.Error("the minute is final, though the last node may run beyond a cut")
+		}
 	}
-	s.until(s.Now() + 3*time.Minute)
+	s.wantLogged(0, node.ProblemNoQuorum, "run: peerstat forget --region "+s.s.RegionName(9)+" "+s.s.Nodes[9].Name)
+	s.obeyNoQuorum(0)
+	if s.until(s.Now() + 90*time.Second); s.shows(0, node.ProblemNoQuorum) {
+		t.Error("the node still reports that it has no quorum")
+	}
 	s.wantFinal(0, s.minute(), 10)
 }
 

@@ -9,7 +9,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -169,30 +168,28 @@ func (r sales) sumOf(counter string) float64 {
 	return 0
 }
 
-// Only a node with saved state waits to hear the nodes that it remembers, so its successor on an empty disk does not.
+// A successor on an empty disk remembers no node, so it takes over the watch from its peers.
 func TestARedeployOnEmptyDisksInsideACutLeavesOneSideFinal(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Both sides of a partition can call old minutes final", "final on both sides", func(t *testing.T) {
-		s := openShops(t, nil, 10)
-		back, stayed := span(0, 9), []int{9}
-		s.until(s.midway(s.first))
-		s.sell(1, false, s.all...)
-		s.afterMinute(time.Minute)
-		for _, m := range back {
-			s.Stop(m)
-		}
-		s.until(s.Now() + 30*time.Second)
-		s.Cut(scenario.Nodes(stayed...))
-		s.startAll(back, scenario.SameDisk)
-		s.until(s.Now() + 30*time.Second)
-		for _, m := range back {
-			s.stopFor(5*time.Second, []int{m})
-			s.Start(m, scenario.EmptyDisk)
-			s.until(s.Now() + 25*time.Second)
-		}
-		s.until(s.Now() + 30*time.Second)
-		if len(s.finalSides(stayed, back)) == 2 {
-			t.Error("the minute is final on both sides")
-		}
-	})
+	s := openShops(t, nil, 10)
+	back, stayed := span(0, 9), []int{9}
+	s.until(s.midway(s.first))
+	s.sell(1, false, s.all...)
+	s.afterMinute(time.Minute)
+	for _, m := range back {
+		s.Stop(m)
+	}
+	s.until(s.Now() + 30*time.Second)
+	s.Cut(scenario.Nodes(stayed...))
+	s.startAll(back, scenario.SameDisk)
+	s.until(s.Now() + 30*time.Second)
+	for _, m := range back {
+		s.stopFor(5*time.Second, []int{m})
+		s.Start(m, scenario.EmptyDisk)
+		s.until(s.Now() + 25*time.Second)
+	}
+	s.until(s.Now() + 30*time.Second)
+	if slices.Contains(s.finalSides(stayed, back), 1) {
+		t.Error("the minute is final without the node that ran on")
+	}
 }

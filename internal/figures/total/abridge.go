@@ -139,7 +139,7 @@ func (t *Total) fold(listed []Region) ([]Region, []Count) {
 
 func (c *Count) absorb(more Count, row Region) {
 	c.Expected, c.Stopped, c.Relieved, c.Departed = c.Expected+more.Expected, c.Stopped+more.Stopped, c.Relieved+more.Relieved, c.Departed+more.Departed
-	c.Replaced += more.Replaced
+	c.Replaced, c.Voteless = c.Replaced+more.Replaced, c.Voteless+more.Voteless
 	c.Others.Regions += min(row.Expected, 1)
 	if row.Counted == 0 && row.Expected > 0 {
 		c.Others.Missing, c.Others.Cut = c.Others.Missing+1, c.Others.Cut+row.Expected

@@ -26,7 +26,9 @@ type Count struct {
 	Departed int
 	// Replaced is how many more have lately stopped cleanly, whose places newcomers have taken.
 	Replaced int
-	// Held is for how many of a majority's totals Expected has been more than the names that are known, or zero.
+	// Voteless is how many of the expected nodes have been silent for so long that a quorum need not outnumber them.
+	Voteless int
+	// Held is for how many of a quorum's totals Expected has been more than the names that are known, or zero.
 	Held int
 	// Churn is for how many epochs a region of several roster shards has had nodes that are stopped or departed, up to an hour.
 	Churn int
@@ -45,10 +47,10 @@ type Count struct {
 	Others Others
 }
 
-func (c *Count) extras() [16]*int {
+func (c *Count) extras() [17]*int {
 	return [...]*int{
 		&c.Falls, &c.Fingerprint, &c.Stopped, &c.Departed, &c.Relieved, &c.Held, &c.Churn, &c.Lacking, &c.Added,
-		&c.Others.Regions, &c.Others.Short, &c.Others.Missing, &c.Others.Cut, &c.Shrunk, &c.Twins, &c.Replaced,
+		&c.Others.Regions, &c.Others.Short, &c.Others.Missing, &c.Others.Cut, &c.Shrunk, &c.Twins, &c.Replaced, &c.Voteless,
 	}
 }
 

@@ -78,17 +78,3 @@ func (n *Node) ownAbsence(epoch int64, counted int) roster.Cause {
 	}
 	return roster.Unheard
 }
-
-// isWithMost is past.Host's IsWithMost. An epoch's first totals may be of a few nodes, so for half an epoch the one before it stands.
-func (n *Node) isWithMost() bool {
-	for epoch := n.calendar.open - 1; epoch >= n.calendar.open-2; epoch-- {
-		t := n.answer(epoch).Total
-		if t != nil && n.isQuorum(t) && n.ownAbsence(epoch, t.Counted) != roster.Unheard {
-			return true
-		}
-		if t != nil && n.now.Wall > n.epochs.Close(epoch)+n.cfg.Epoch/2 {
-			return false
-		}
-	}
-	return false
-}

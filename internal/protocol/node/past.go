@@ -16,7 +16,7 @@ import (
 func (n *Node) newPast() *past.Reader {
 	return past.New(past.Host{
 		Epochs: n.epochs, Now: &n.now, Recall: n.recall, History: n.archive, Series: n.sharding.store, Answer: n.pastAnswer,
-		ReachesHistory: n.reachesHistory, IsWithMost: n.isWithMost, RegionNames: n.RegionNames, Expect: n.cfg.Expect, Started: n.now.Mono,
+		ReachesHistory: n.reachesHistory, IsWithMost: n.isInQuorum, RegionNames: n.RegionNames, Expect: n.cfg.Expect, Started: n.now.Mono,
 		Settled: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) }, Turns: &n.settlement.turns, Reading: &n.settlement.Reading,
 	})
 }

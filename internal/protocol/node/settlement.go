@@ -53,7 +53,7 @@ func (n *Node) newSettlement() *settle.Service {
 		Epochs: n.epochs, Now: &n.now, Rand: rand.New(rand.NewPCG(n.cfg.Seed, ident.Mix(n.cfg.Seed, 0, uint64(link.KindRows)))),
 		Link: n.link, Boot: n.boot, Store: store, Figures: body.Figures{Epochs: n.epochs, Turns: &n.settlement.turns}, Offload: n.offload,
 		Contacts: n.possibleReplicas, Joined: n.trusted, Fleet: n.members.Fleet, RegionSize: n.members.Expected, Turn: func() { n.putLiveRows(); n.adoptOrphans(); n.reportRoom() },
-		Taken: n.taken, Lost: func(key settle.Key) { n.book.Lost(key) }, Outranked: n.clones.Outlived, IsApart: func() bool { return !n.isWithMost() },
+		Taken: n.taken, Lost: func(key settle.Key) { n.book.Lost(key) }, Outranked: n.clones.Outlived, IsApart: func() bool { return !n.isInQuorum() },
 		Newest: func() time.Duration { return n.epochs.Open(n.time.Counted()) },
 	})
 }

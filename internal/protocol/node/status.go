@@ -27,6 +27,7 @@ const (
 	ProblemRegion      = "region"
 	ProblemPaused      = "paused"
 	ProblemNotAwaited  = "not_awaited"
+	ProblemNoQuorum    = "no_quorum"
 )
 
 // silentRounds of hellos make a node say that nobody answers. They take 3 s, or 7 s for a node that has never had a peer.
@@ -144,7 +145,7 @@ func (n *Node) stepProblems() {
 		n.report(ProblemReused, fmt.Sprintf("another process named %q was not seen to end, and may be cut off, so windows wait for it: "+
 			"if it is gone for good, run 'peerstat forget %[1]s'", n.cfg.Name))
 	case lonely && !slices.ContainsFunc(n.problems, func(p Problem) bool {
-		return !slices.Contains([]string{ProblemPaused, ProblemReused, ProblemHistoryFull, ProblemNotAwaited}, p.Code)
+		return !slices.Contains([]string{ProblemPaused, ProblemReused, ProblemHistoryFull, ProblemNotAwaited, ProblemNoQuorum}, p.Code)
 	}) && !n.time.Doubted():
 		n.report(ProblemNoPeers, "no peer answers: check that --join names running nodes, "+
 			"that they have the same key, --network and release, and that UDP is allowed both ways")

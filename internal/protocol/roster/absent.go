@@ -20,7 +20,7 @@ import (
 //	ephemeral  a stop            its region is counted again
 //	either     leaving           it has left
 //
-// A node ages only in a majority's totals that have some of its region. So a whole region stays awaited however it fell silent, unless it left.
+// A node ages only in a quorum's totals that have some of its region. So a whole region stays awaited however it fell silent, unless it left.
 // While a node is awaited its neighbours do not cover its id (vacant.go). When that ends they put its Fate into the rows.
 
 // A lasting node that has aged out stays a neighbour for lapseEpochs, whose debt stands for all the later ones.
@@ -62,15 +62,16 @@ func (b *shard) mayHaveRun(e *entry, epoch int64) bool {
 	return e.state == up || b.epochOf(e.stamp) >= epoch
 }
 
-// ageStops takes a majority's total that has some of the region. It releases the nodes that have been stopped for so many epochs.
-func (b *shard) ageStops(epoch int64, limit int, news func(e *entry)) {
+// ageStops takes a quorum's total that has some of the region. It releases the nodes that have been stopped for so many epochs.
+func (b *shard) ageStops(epoch int64, least int32, news func(e *entry)) {
 	for i := range b.entries {
 		switch e := &b.entries[i]; {
 		case !e.isAwaitedStop() || b.epochOf(e.stamp) >= epoch:
 		case e.stop.ephemeral:
 			e.stop.released = b.closeOf(epoch)
 		case e.state == departed:
-			if e.missed++; int(e.missed) > max(limit-StopEpochs, minSilentEpochs) && b.epochOf(e.stamp)+int64(limit) <= epoch {
+			limit := b.limitFor(e, least)
+			if e.missed++; e.missed > max(limit-StopEpochs, minSilentEpochs) && b.epochOf(e.stamp)+int64(limit) <= epoch {
 				e.stop.released = b.closeOf(epoch)
 				news(e)
 			}

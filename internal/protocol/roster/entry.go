@@ -49,13 +49,16 @@ type Label struct {
 	Started, Said time.Duration
 	// Ephemeral is set if its disk goes with it.
 	Ephemeral bool
+	// ForgetAfter is how long the process takes itself to be awaited when it is silent, in whole seconds, or zero if that is not known.
+	ForgetAfter time.Duration
 }
 
 func (l *Label) compare(other *Label) int {
 	if l == nil || other == nil {
 		return cmp.Compare(oneIf(l != nil), oneIf(other != nil))
 	}
-	return cmp.Or(cmp.Compare(l.Said, other.Said), cmp.Compare(l.Started, other.Started), cmp.Compare(l.Release, other.Release), cmp.Compare(l.Name, other.Name))
+	return cmp.Or(cmp.Compare(l.Said, other.Said), cmp.Compare(l.Started, other.Started), cmp.Compare(l.Release, other.Release), cmp.Compare(l.Name, other.Name),
+		cmp.Compare(l.ForgetAfter, other.ForgetAfter))
 }
 
 func oneIf(b bool) int {
@@ -74,7 +77,7 @@ type entry struct {
 	stamp time.Duration
 	state state
 	basis basis
-	// missed is how many of a majority's totals have lacked the node since the stamp. If it is silent, their epochs all opened from missedFrom on.
+	// missed is how many of a quorum's totals have lacked the node since the stamp. If it is silent, their epochs all opened from missedFrom on.
 	missed     int32
 	missedFrom time.Duration
 	// until is the close of the last epoch that expects a tombstone's node.
@@ -184,6 +187,7 @@ const (
 
 // append appends the entry after its length. The label may be left out.
 func (e *entry) append(b []byte, labelled bool) []byte {
+	labelled = labelled || e.isSilent() // The label says when it ages out.
 	item := binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(e.key))
 	flags := oneIf(e.hasStopped())*(hasStopBit|ephemeralStopBit*oneIf(e.stop.ephemeral)) | ephemeralLabelBit*oneIf(e.label != nil && e.label.Ephemeral)
 	flags |= uncoveredBit * oneIf(e.uncovered > 0)
@@ -207,8 +211,14 @@ func (e *entry) append(b []byte, labelled bool) []byte {
 	if e.isSilent() {
 		item = appendTime(item, e.missedFrom, e.stamp)
 	}
+	hasLimit := labelled && e.label != nil && e.label.ForgetAfter > 0
 	if e.rest.to > 0 {
 		item = appendTime(appendTime(item, e.rest.from, e.stamp), e.rest.to, e.rest.from)
+	} else if hasLimit {
+		item = appendTime(appendTime(item, 0, e.stamp), 0, 0)
+	}
+	if hasLimit {
+		item = wire.AppendInt(item, int(min(e.label.ForgetAfter/time.Second, math.MaxInt32)))
 	}
 	return wire.AppendBytes(b, item)
 }
@@ -245,6 +255,9 @@ func readEntries(list *wire.Reader) (entries []entry) {
 		if r.Len() > 0 {
 			e.rest.from = readTime(r, e.stamp)
 			e.rest.to = readTime(r, e.rest.from)
+		}
+		if e.label != nil && r.Len() > 0 {
+			e.label.ForgetAfter = time.Duration(r.Int(math.MaxInt32)) * time.Second
 		}
 		if r.Err() != nil {
 			list.Fail("bad entry")

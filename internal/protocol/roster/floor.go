@@ -88,7 +88,7 @@ func (f *floor) take(c total.Count, closed, epochLength time.Duration) {
 	if c.Falls != f.Falls || c.Expected != f.Expected {
 		f.changed = closed
 	}
-	f.raised, f.isAhead, c.Replaced = 0, false, 0 // Only names say who was replaced.
+	f.raised, f.isAhead, c.Replaced, c.Voteless = 0, false, 0, 0 // Only names say who was replaced, or has no vote.
 	f.Count, f.dated, f.named = c, closed, closed-time.Duration(min(c.Lacking, int(closed/epochLength)))*epochLength
 }
 

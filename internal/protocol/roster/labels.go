@@ -49,17 +49,22 @@ func (r *Roster) askReplicas(j *job, node ident.Prefix, take func(account) (isEn
 	}
 }
 
-// askForLabels fetches those of absent neighbours now and then, since they say whether a node that ages out is written off.
+// askForLabels fetches those of absent neighbours now and then, since they say when a node ages out, and whether it is then written off.
+// Any node of the shard may age it out, so the next total tells them all.
 func (r *Roster) askForLabels() {
 	j := &job{dueAt: r.now() + waves*waveLasts}
 	for e := range r.absentNeighbours() {
 		silent := r.closed - r.home.epochOf(e.stamp)
 		isDue := (e.isSilent() || r.home.hasAgedOut(e)) && silent%pushEpochs == minSilentEpochs
+		if silent == minSilentEpochs && e.isSilent() && e.label != nil && !r.isSmall {
+			r.makeDue(e, r.closed+1)
+		}
 		if isDue && e.label == nil && j.calls < maxSilent && len(r.queries.jobs) < maxJobs && !r.host.Link.Strained() {
 			key := e.key
 			r.askReplicas(j, ident.ID{Region: r.self.Region, Node: uint64(key)}.Prefix(ident.RangeDepth), func(a account) bool {
 				if at, found := r.home.find(key); found && len(a.findings) == 1 {
 					r.home.entries[at].label = a.findings[0].label
+					r.makeDue(&r.home.entries[at], r.closed+1)
 				}
 				return len(a.findings) == 1
 			})

@@ -91,7 +91,7 @@ func (r *Roster) Made(sent, full *total.Total) {
 	made := lines{digest: uint32(sent.Digest)}
 	for _, c := range full.Census()[1:] {
 		id := ident.RegionOf(c.Name)
-		c.Replaced = 0 // No floor has it.
+		c.Replaced, c.Voteless = 0, 0 // No floor has them.
 		if c.Fingerprint == 0 && compareCounts(c, o.floors[id].Count) == 0 {
 			c.Fingerprint = o.floors[id].Fingerprint
 		}

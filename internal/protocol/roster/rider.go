@@ -265,7 +265,7 @@ func (o report) append(b []byte, epoch int64) []byte {
 	for _, n := range numbers[1:] {
 		b = wire.AppendInt(b, *n)
 	}
-	return bytes.TrimRight(wire.AppendBytes(b, string(o.turnover)), "\x00")
+	return bytes.TrimRight(wire.AppendInt(wire.AppendBytes(b, string(o.turnover)), o.voteless), "\x00")
 }
 
 func readReport(in *wire.Reader, epoch int64) (o report, ok bool) {
@@ -280,7 +280,7 @@ func readReport(in *wire.Reader, epoch int64) (o report, ok bool) {
 	if in.Len() > 0 {
 		o.turnover = turnoverOf(turnover(in.Bytes(link.MaxBody)).changes())
 	}
-	if age>>1 == math.MaxInt16 {
+	if o.voteless = next(maxEntries); age>>1 == math.MaxInt16 {
 		o.version = 0
 	}
 	return o, in.Err() == nil

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -138,11 +139,29 @@ func (b *shard) age(epoch int64, limit int32, blind bool, news func(e *entry)) {
 		switch {
 		case e.state == stopped && e.missed >= stopMisses && b.epochOf(e.counted)+StopEpochs <= epoch+1:
 			e.bury(departed, b.closeOf(epoch))
-		case e.state == up && e.missed >= limit:
-			e.stamp = max(e.stamp, b.closeOf(epoch-int64(limit))) // Another copy may have a later sighting that is as overdue.
+		case e.state == up && e.missed >= b.limitFor(e, limit):
+			e.stamp = max(e.stamp, b.closeOf(epoch-int64(b.limitFor(e, limit)))) // Another copy may have a later sighting that is as overdue.
 			e.bury(gone, b.closeOf(epoch))
 			news(e)
 		case e.state == up && !wasSilent:
+			news(e)
+		}
+	}
+}
+
+// limitFor returns how many misses age a node out, given this node's limit. Its receipts and its vote rest on its own limit, which may be longer.
+func (b *shard) limitFor(e *entry, least int32) int32 {
+	if e.label == nil {
+		return least
+	}
+	return max(least, int32(min(e.label.ForgetAfter/b.epochs.Length, math.MaxInt32)))
+}
+
+// findSilent gives its first miss to each running node that an epoch's roll lacks.
+func (b *shard) findSilent(epoch int64, news func(e *entry)) {
+	for i := range b.entries {
+		if e := &b.entries[i]; e.state == up && e.missed == 0 && b.epochOf(e.stamp) < epoch {
+			e.missed, e.missedFrom = 1, b.closeOf(epoch-1)
 			news(e)
 		}
 	}
@@ -269,7 +288,8 @@ func (b *shard) undate(after time.Duration) {
 
 func (e *entry) undate(after, oldest time.Duration) (changed bool) {
 	if e.label != nil && max(e.label.Started, e.label.Said) > after {
-		e.label, changed = &Label{e.label.Name, e.label.Release, time.Millisecond, time.Millisecond, e.label.Ephemeral}, true
+		e.label, changed = new(*e.label), true
+		e.label.Started, e.label.Said = time.Millisecond, time.Millisecond
 	}
 	if max(e.rest.from, e.rest.to, e.uncovered) > after {
 		e.rest, e.uncovered = rest{}, 0

@@ -16,7 +16,10 @@ import (
 
 var testEpochs = clock.Epochs{Length: 10 * time.Second}
 
-var testLabels = []*Label{nil, {"a", "v1", time.Second, time.Minute, false}, {"a", "v2", time.Second, time.Minute, false}, {"a", "v1", 2 * time.Second, time.Minute, false}, {"a", "v1", time.Second, time.Hour, false}}
+var testLabels = []*Label{
+	nil, {"a", "v1", time.Second, time.Minute, false, 0}, {"a", "v2", time.Second, time.Minute, false, 0}, {"a", "v1", 2 * time.Second, time.Minute, false, 0},
+	{"a", "v1", time.Second, time.Hour, false, 0}, {"a", "v1", time.Second, time.Hour, false, time.Hour},
+}
 
 // anyEntry draws from few values, so that ties are common.
 func anyEntry(random *rand.Rand, keys int) entry {

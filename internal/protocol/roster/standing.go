@@ -111,6 +111,8 @@ func (b *shard) replace(all []standing, stops, silent []int, from, closed time.D
 // Added is the nodes gained since the region's count last came from a full list of names, and newest is those gained in this epoch.
 type tally struct {
 	expected, stopped, relieved, departed, replaced, added, newest, fingerprint int
+	// voteless is as in total.Count.
+	voteless int
 	// isInferred is set if all that shows an added node is that the copy has as many names as its floor, and another fingerprint.
 	isInferred bool
 	// turnover is only for the shards of a large region that has lately had stops.
@@ -128,7 +130,7 @@ func (t tally) plus(more tally) tally {
 	for i, n := range t.numbers() {
 		*n += *more.numbers()[i]
 	}
-	t.turnover += more.turnover
+	t.turnover, t.voteless = t.turnover+more.turnover, t.voteless+more.voteless
 	return t
 }
 
@@ -154,6 +156,7 @@ func (b *shard) tally(epoch int64, sparesFrom time.Duration) tally {
 		}
 		if s.isExpected() {
 			t.fingerprint = (t.fingerprint + int(b.entries[i].key>>1%fingerprints)) % fingerprints
+			t.voteless += oneIf(b.entries[i].isVoteless())
 		}
 		t.expected, t.departed = t.expected+oneIf(s.isExpected()), t.departed+oneIf(s == hasDeparted)
 		t.stopped, t.relieved, t.replaced = t.stopped+oneIf(s == hasStopped), t.relieved+oneIf(s == isRelieved), t.replaced+oneIf(s == isReplaced)

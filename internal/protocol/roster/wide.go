@@ -141,7 +141,7 @@ func (r *Roster) shrunkFor(epoch int64) int {
 }
 
 // raiseFleet is Raise for the fleet's floor.
-func (r *Roster) raiseFleet(v *view, isMajority bool) {
+func (r *Roster) raiseFleet(v *view, isMajority, ages bool) {
 	if !v.total.HasRest() {
 		if isMajority && r.IsWide() && v.fleet.Expected >= r.fleet.Expected {
 			r.fleet = floor{Count: total.Count{Name: total.Rest, Falls: min(r.fleet.Falls+1, total.MaxFalls), Shrunk: r.fleet.Shrunk}, dated: r.fleet.dated}
@@ -149,7 +149,7 @@ func (r *Roster) raiseFleet(v *view, isMajority bool) {
 		return
 	}
 	r.widen()
-	r.fleet = r.raise(r.fleet, v.fleet, v.all, v, isMajority)
+	r.fleet = r.raise(r.fleet, v.fleet, v.all, v, isMajority, ages)
 	r.regions = max(v.total.Others.Regions+len(v.total.Listed()), r.regions*oneIf(v.fleet.Lacking > 0))
 	if r.fleet.dated == r.closeOf(v.total.Epoch) && isMajority || r.fleet.dated == 0 && v.all.Present() >= r.fleet.Expected/2 {
 		r.hubs = idsOf(v.total.Hubs())
