@@ -184,16 +184,19 @@ func (f *files) names() (names []string, err error) {
 // scan calls each for every row of some files, and returns those that may yet be read.
 func (f *files) scan(names []string, each func(key settle.Key, weight uint64, size int)) (left []string, failure error) {
 	for _, name := range names {
+		var skipped error
 		err := f.read(name, func(s *snapshot) error {
 			return s.each(weights, func(k, v []byte) error {
 				r, kr := unseal(k, v), wire.NewReader(k[min(8, len(k)):])
 				if key, weight, size := settle.ReadKey(kr), r.Uvarint(), r.Int(1<<30); r.Err() == nil && kr.Err() == nil {
 					each(key, weight, size)
+				} else {
+					skipped = fmt.Errorf("%w: some are gone from %s", ErrDamaged, filepath.Join(f.dir, name))
 				}
 				return nil
 			})
 		})
-		if failure = errors.Join(failure, err); err != nil && !errors.Is(err, ErrDamaged) {
+		if failure = errors.Join(failure, skipped, err); err != nil && !errors.Is(err, ErrDamaged) {
 			left = append(left, name)
 		}
 	}

@@ -29,7 +29,12 @@ type journal struct {
 	dir  *store.Dir
 	// length is maxJournal if the file may end in a torn frame, which nothing must follow.
 	length int
+	// isSigned is set while the file has the signature.
+	isSigned bool
 }
+
+// signature is a frame that is no change. Earlier releases skip it, and their first write resets the journal without it.
+var signature = []byte{0xFF}
 
 // openJournal returns no journal if there is a file that cannot be read.
 func openJournal(path string) (*journal, changes, error) {
@@ -47,6 +52,7 @@ func openJournal(path string) (*journal, changes, error) {
 			err = fmt.Errorf("%w: some are gone from %s", ErrDamaged, filepath.Join(path, journalName))
 			continue
 		}
+		j.isSigned = j.isSigned || bytes.Equal(frame, signature)
 		r := wire.NewReader(frame)
 		if row := (&settle.Row{Key: settle.ReadKey(r), Weight: r.Uvarint(), Body: bytes.Clone(r.Rest())}); r.Err() == nil {
 			found[row.Key] = row
@@ -89,8 +95,19 @@ func (j *journal) reset(c changes) (err error) {
 	} else if j.length > 0 {
 		err = errors.Join(j.dir.Remove(journalName), store.SyncPath(j.path))
 	}
-	if j.length = len(frames); err != nil {
+	if j.length, j.isSigned = len(frames), false; err != nil {
 		j.length = maxJournal
 	}
 	return err
+}
+
+// sign does not wait for the disk. A signature that is lost only has the next process add up its rows again.
+func (j *journal) sign() {
+	if j.isSigned || j.length >= maxJournal {
+		return
+	}
+	frame := disk.AppendFrame(nil, signature)
+	if j.isSigned, j.length = j.dir.Append(journalName, frame) == nil, j.length+len(frame); !j.isSigned {
+		j.length = maxJournal
+	}
 }

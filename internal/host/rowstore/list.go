@@ -24,6 +24,9 @@ func (s *Store) All() iter.Seq2[settle.Key, uint64] {
 // IsListed implements settle.Store.
 func (s *Store) IsListed() bool { return s.isListed.Load() }
 
+// TakeOver implements settle.Store.
+func (s *Store) TakeOver() bool { return !s.signs.Swap(true) }
+
 // nameFiles lists the folder, until that succeeds. Its caller holds writing.
 func (s *Store) nameFiles() (err error) {
 	if !s.isNamed {
@@ -70,7 +73,9 @@ func (s *Store) reopenJournal() error {
 		}
 		s.mu.Unlock()
 	}
-	s.journal = j
+	if s.journal = j; j != nil && j.isSigned {
+		s.signs.Store(true)
+	}
 	s.isListed.Store(s.unlisted == nil && s.journal != nil)
 	return failure
 }

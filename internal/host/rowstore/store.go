@@ -45,6 +45,8 @@ type Store struct {
 	isNamed  bool
 	unlisted []string
 	isListed atomic.Bool
+	// signs is set if the journal was found with its signature, or the store has been taken over.
+	signs atomic.Bool
 	// changed counts the changes. The disk has the first written of them, which writing guards.
 	changed atomic.Uint64
 	written uint64
@@ -78,6 +80,7 @@ func Open(dir string, ceiling int64, report func(error)) *Store {
 	journaled, unread := changes{}, s.nameFiles()
 	if unread == nil {
 		s.journal, journaled, unread = openJournal(dir)
+		s.signs.Store(s.journal != nil && s.journal.isSigned)
 	}
 	if err := errors.Join(unread, s.listFiles()); err != nil {
 		report(err)
@@ -273,7 +276,9 @@ func (s *Store) Close() error {
 	s.mu.Lock()
 	s.closed = true
 	s.mu.Unlock()
-	s.files.close()
+	if s.files.close(); s.journal != nil {
+		s.journal.dir.Close()
+	}
 	return err
 }
 
@@ -308,6 +313,7 @@ func (s *Store) write(toFiles bool) (failure error) {
 		s.report(unread)
 		return unread
 	}
+	signs := s.signs.Load()
 	s.mu.Lock()
 	saved, changed, closed, began := maps.Clone(s.unwritten), s.changed.Load(), s.closed, time.Now()
 	s.mu.Unlock()
@@ -317,6 +323,9 @@ func (s *Store) write(toFiles bool) (failure error) {
 	left, toFiles := s.journaled, toFiles || len(saved) > 0 && !s.journal.add(saved)
 	if toFiles {
 		left, failure = s.moveToFiles(saved)
+	}
+	if signs && failure == nil {
+		s.journal.sign()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

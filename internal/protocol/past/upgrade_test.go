@@ -34,7 +34,7 @@ func TestTheLastMinuteOfAnEarlierReleaseDoesNotShrink(t *testing.T) {
 			return Answer{Entry: recall.Entry{Total: total.New(&summary.Summary{Head: summary.Head{Epoch: epoch, Prefix: ident.Fleet, Counted: 9}}, nil)}, Expects: 9}, true
 		},
 	})
-	row := settle.Row{Key: settle.Key{Source: settle.Source(settle.TopShard(0)), Period: settle.Period{Start: 60 * minute, Span: settle.Minute}}}
+	row := settle.Row{Key: settle.Key{Source: settle.Source(settle.TopShard(0)), Period: settle.Period{Start: 60 * minute, Span: settle.Minute}}, Body: body.Nothing(first).Bytes()}
 	blank, err := body.Figures{Epochs: epochs, Turns: new(body.Turns)}.Over([]settle.Row{row}, nil)
 	testtool.Must(t, err)
 	census := summary.Census{First: first, Epochs: 6, Missing: 5, Lead: 5, Partial: 1, Counted: 4, Expected: 9, MostExpected: 9, NodeEpochs: 4}

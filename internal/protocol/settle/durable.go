@@ -36,7 +36,7 @@ func (s *Service) IsOnDisk(minute Key) bool {
 	sh := s.held(minute.Shard())
 	return !slices.ContainsFunc([]Key{minute, minute.hour()}, func(key Key) bool {
 		e := sh.find(key)
-		return e != nil && e.proof == noProof && !s.Store.Saved(key)
+		return e != nil && (e.proof == noProof && !s.Store.Saved(key) || sh.isFlawed(key))
 	})
 }
 

@@ -139,7 +139,10 @@ func (s *Service) expire() {
 		s.revive()
 	}
 	for _, sh := range s.shards {
-		old := func(e *entry) bool { return s.expired(e.Key) && (!s.isOwn(e) || s.Now.Mono >= s.expiry.lateUntil) }
+		sh.forgetFlaws()
+		old := func(e *entry) bool { // A flawed minute is not in its hour, so it is kept as long as that.
+			return s.expired(e.Key) && (!s.isOwn(e) || s.Now.Mono >= s.expiry.lateUntil) && (!sh.isFlawed(e.Key) || s.expired(e.hour()))
+		}
 		anyExpired := false
 		for run := range sh.runs {
 			anyExpired = anyExpired || s.expired(run[0].Key) || slices.ContainsFunc(run, func(e entry) bool { return e.isInterim() && s.expired(e.Key) })

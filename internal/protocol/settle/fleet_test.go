@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -41,8 +42,16 @@ func decodeWrites(rows ...Row) (list []uint32) {
 	return list
 }
 
+func isMalformed(row Row) bool { return len(row.Body)%4 != 0 }
+
 func (w writes) Add(rows []Row) ([]byte, error) {
-	list := decodeWrites(rows...)
+	if at := slices.IndexFunc(rows, isMalformed); at >= 0 {
+		return nil, &MalformedError{Key: rows[at].Key}
+	}
+	list := decodeWrites(slices.DeleteFunc(slices.Clone(rows), func(row Row) bool { return w.misreads != nil && w.misreads(row.Key) })...)
+	if slices.Contains(list, owed) {
+		list = list[:slices.Index(list, owed)+1]
+	}
 	if len(slices.Compact(slices.Clone(list))) != len(list) {
 		w.t.Errorf("a write counts twice in the sum of %+v and %d more", rows[0].Key, len(rows)-1)
 	}
@@ -58,6 +67,9 @@ func (w writes) Over(rows []Row, _ []string, _ ...string) ([]byte, error) { retu
 func (w writes) BestOver(periods [][]Row, _ []string, _ ...string) ([]byte, error) {
 	var bests []Row
 	for _, rows := range periods {
+		if at := slices.IndexFunc(rows, isMalformed); at >= 0 {
+			return nil, &MalformedError{Key: rows[at].Key}
+		}
 		bests = append(bests, Row{Key: rows[0].Key, Body: w.best(rows)})
 	}
 	return w.Add(bests)
@@ -82,6 +94,13 @@ func (writes) Split(body []byte) (bodies [MetricShards][]byte, _ error) {
 	}
 	return bodies, nil
 }
+
+// owed is the number of no write. It stands for those of a row that could not be added.
+const owed = math.MaxUint32
+
+func (writes) Owing(Key) []byte { return encodeWrites([]uint32{owed}) }
+
+func (writes) Nothing(Period) []byte { return []byte{} }
 
 func (writes) Reopen([]byte, int64) []byte { return nil }
 
@@ -125,6 +144,8 @@ type fleet struct {
 	bytes   int
 	// heavy, if not nil, has every row count as a large one.
 	heavy *heavyLoad
+	// misreads, if not nil, picks the rows that are added up as empty ones, as by an earlier release.
+	misreads func(Key) bool
 }
 
 const testStart = 1_800_000_000 * time.Second

@@ -87,7 +87,7 @@ func (s *Service) take(sh *shard, e *entry, theirs floors) {
 	if e.taken = true; e.Level != Process || s.Taken == nil {
 		return
 	}
-	if e.given {
+	if e.given && !sh.isFlawed(e.Key) {
 		s.Taken(e.Key, e.weight)
 	}
 	if e.Span == Hour && e.weight >= sh.weightOfMinutes(e.Key) {
@@ -99,7 +99,7 @@ func (s *Service) take(sh *shard, e *entry, theirs floors) {
 			if held != nil {
 				held.taken = true
 			}
-			if e.given || held != nil && held.given {
+			if (e.given || held != nil && held.given) && !sh.isFlawed(minute) {
 				s.Taken(minute, e.weight)
 			}
 		}

@@ -132,7 +132,7 @@ func readSeconds(r *wire.Reader) int64 {
 func (sh *shard) digests(c *check) (buckets map[int]uint64, sum uint64) {
 	buckets = map[int]uint64{}
 	for i := range sh.rows {
-		if e := &sh.rows[i]; c.covers(e) {
+		if e := &sh.rows[i]; c.covers(e) && !sh.isSought(e.Key) {
 			hash := ident.Mix(ident.Mix(e.ID.Node, uint64(e.ID.Region)<<32|uint64(e.Boot), uint64(e.Level)), uint64(e.Booked)<<34+uint64(e.Start)<<2+uint64(e.Span), e.weight)
 			buckets[e.bucket()], sum = (buckets[e.bucket()]+hash)&digestMask, (sum+hash)&digestMask
 		}

@@ -267,15 +267,19 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 	}
 	slices.SortFunc(keys, Key.Compare)
 	for _, key := range keys {
-		rows := dropMembers(missed.getBriefly(store, figures, withSubtotals(parts[key], subtotals), part, q.Metrics, q.Labels))
+		rows := missed.getBriefly(store, figures, withSubtotals(parts[key], subtotals), part, q.Metrics, q.Labels)
 		if missed.any() {
 			return nil, missed, ErrUnreached
 		}
 		sum := Row{Key: key}
 		for _, row := range rows {
-			sum.Weight += row.Weight
+			sum.Weight += row.plainWeight(row.Weight)
 		}
-		if sum.Body, err = over(figures, rows, part, q.Metrics, q.Labels...); err != nil {
+		sum.Body, err = over(figures, dropMembers(slices.Clone(rows)), part, q.Metrics, q.Labels...)
+		if _, isMalformed := errors.AsType[*MalformedError](err); isMalformed {
+			missed.blame(rows, err)
+			return nil, missed, ErrUnreached
+		} else if err != nil {
 			return nil, missed, err
 		}
 		if result, bytes = append(result, sum), bytes+len(sum.Body); bytes > maxResult && len(result) > 1 {

@@ -213,7 +213,7 @@ type Row struct {
 }
 
 // Figures is the arithmetic on rows' bodies. Its methods run beside the node, several at once. Each keeps only the
-// named metrics, or all of them if none is named.
+// named metrics, or all of them if none is named. One that is given a row which it cannot decode returns a *MalformedError.
 type Figures interface {
 	// Add adds up rows of one period and of different sources.
 	Add(rows []Row) ([]byte, error)
@@ -236,6 +236,10 @@ type Figures interface {
 	Lacking(rows []Row, metrics, labels []string) []int
 	// Split cuts a body by metric. A metric shard with no metric is nil, but metric shard 0 never is.
 	Split(body []byte) ([MetricShards][]byte, error)
+	// Owing returns a body that has no figures, and says that a key's nodes have yet to deliver its period.
+	Owing(Key) []byte
+	// Nothing returns a body that says nothing of a period.
+	Nothing(Period) []byte
 	// Reopen returns a body that no longer says of any node that it has delivered the epochs after one, or nil if it does not say so.
 	Reopen(body []byte, after int64) []byte
 }

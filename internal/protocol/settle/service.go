@@ -145,25 +145,32 @@ func New(h Host) *Service {
 	for _, sh := range s.shards {
 		slices.SortFunc(sh.rows, func(a, b entry) int { return a.Compare(b.Key) })
 	}
+	if s.unreadable.unlistedTo == 0 {
+		s.takeOver()
+	}
 	return s
 }
 
 // Put takes a row that was made on this node: a process's minute, an hour of a backfill, or a metric shard of a final answer.
 // A process's minutes are added up into hours, so those of one boot and hour must come within minutes of each other
 // once they are six hours old. A process's row should wait until the node HasRoom, and any other is left out meanwhile.
+// One that is too long is never Taken, and has a stand-in (flawed.go).
 func (s *Service) Put(row Row) {
-	if len(row.Body) > MaxBody {
+	isTooLong := len(row.Body) > MaxBody
+	if isTooLong {
 		s.expiry.failed++
-		return
+		row = standIn(row, s.Figures)
 	}
-	if row.Level != Process && !s.HasRoom() {
+	if row.Level != Process && (isTooLong || !s.HasRoom()) {
 		return
 	}
 	if s.expired(row.Key) {
 		s.expiry.lateUntil = max(s.expiry.lateUntil, s.Now.Mono+keepLateFor)
 	}
 	sh := s.shard(row.Shard())
-	s.keep(sh, row)
+	if s.keep(sh, row); isTooLong && sh.weight(row.Key) == row.Weight {
+		sh.setFlaw(flawOf(row, lasting))
+	}
 	if e := sh.find(row.Key); e != nil && row.Level == Process {
 		e.given, e.taken = true, false
 		sh.reopenHour(row.Key)

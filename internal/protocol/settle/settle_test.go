@@ -483,6 +483,8 @@ func (opaque) Over([]Row, []string, ...string) ([]byte, error)       { return ni
 func (opaque) BestOver([][]Row, []string, ...string) ([]byte, error) { return nil, wire.ErrMalformed }
 func (opaque) JoinBest([][]Row) ([]byte, error)                      { return nil, wire.ErrMalformed }
 func (opaque) Reopen([]byte, int64) []byte                           { return nil }
+func (opaque) Owing(Key) []byte                                      { return nil }
+func (opaque) Nothing(Period) []byte                                 { return nil }
 func (opaque) Brief(body []byte) []byte                              { return body }
 func (opaque) Lacking([]Row, []string, []string) []int               { return nil }
 func (opaque) Split([]byte) (none [MetricShards][]byte, _ error) {

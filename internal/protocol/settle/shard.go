@@ -24,6 +24,8 @@ type shard struct {
 	summed map[Key]uint64
 	// summedTo is the cutoff up to which no sum is left to make. A new row sets it back to its start.
 	summedTo int64
+	// flaws are those that have been found in the rows held, or in earlier copies of the same weight.
+	flaws map[Key]flaw
 }
 
 type entry struct {
@@ -53,7 +55,7 @@ func (e *entry) owe(bits uint8) {
 }
 
 func (sh *shard) memory() int {
-	const shardBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 176, 64, 104, 152, 40, 192
+	const shardBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 184, 64, 104, 152, 40, 192
 	bytes := shardBytes + cap(sh.rows)*entryBytes + len(sh.summed)*summedBytes
 	for _, t := range sh.ties {
 		bytes += tieBytes + cap(t.named)*peerBytes + (len(t.covered)+7)/8*coveredBytes
@@ -129,10 +131,23 @@ func (sh *shard) weight(key Key) uint64 {
 	return 0
 }
 
+// soundWeight also returns zero for one of which another copy is sought.
+func (sh *shard) soundWeight(key Key) uint64 {
+	if sh.isSought(key) {
+		return 0
+	}
+	return sh.weight(key)
+}
+
 // replaces is the rule: a row is stored only if it is heavier than the copy held, or as heavy as one that cannot be read.
 func (s *Service) replaces(sh *shard, row Row) bool {
 	held := sh.weight(row.Key)
-	return row.Weight > held || row.Weight == held && s.unreadable.has(row.Key)
+	return row.Weight > held || row.Weight == held && s.isUseless(sh, row.Key)
+}
+
+// isUseless reports whether any other copy of a row is better than the one held.
+func (s *Service) isUseless(sh *shard, key Key) bool {
+	return s.unreadable.has(key) || sh.isSought(key)
 }
 
 // keep stores a row if it replaces the copy held. It returns the entry if so, or nil.
@@ -152,6 +167,7 @@ func (s *Service) index(sh *shard, row Row) *entry {
 		return nil
 	}
 	delete(s.unreadable.keys, row.Key)
+	sh.noteCopy(row)
 	s.noteChange(row.Key)
 	at, ok := sh.search(row.Key)
 	if !ok {
@@ -184,18 +200,23 @@ func (s *Service) lose(keys []Key) {
 		delete(s.unreadable.keys, key)
 		sh := s.held(key.Shard())
 		if at, ok := sh.search(key); ok {
-			sh.rows, sh.summedTo = slices.Delete(sh.rows, at, at+1), 0
+			sh.rows = slices.Delete(sh.rows, at, at+1)
 			s.Store.Delete(key)
-			for _, t := range sh.ties {
-				t.agreed = false
-			}
-			if key.Level == Process && s.Lost != nil {
-				s.Lost(key)
-			}
-			below := s.held(key.below())
-			below.summed, below.summedTo = nil, 0
+			s.seek(sh, key)
 		}
 	}
+}
+
+// seek has a row come again: from a peer, from the log, or from its parts.
+func (s *Service) seek(sh *shard, key Key) {
+	for _, t := range sh.ties {
+		t.agreed = false
+	}
+	if key.Level == Process && s.Lost != nil {
+		s.Lost(key)
+	}
+	below := s.held(key.below())
+	sh.summedTo, below.summed, below.summedTo = 0, nil, 0
 }
 
 // below returns the shard whose rows add up to this source.

@@ -19,6 +19,9 @@ type Store interface {
 	All() iter.Seq2[Key, uint64]
 	// IsListed is false while there may be more of those than All can find.
 	IsListed() bool
+	// TakeOver reports whether an earlier release has written to the store since this one last did. It is called once, when the store IsListed.
+	// The store may answer no to later processes once the changes that follow the call are saved.
+	TakeOver() bool
 	// Put replaces any row of that key. It never drops one, so the caller must heed Lag. A crash undoes what is not Saved.
 	Put(Row)
 	// Lag says how far the disk is behind.
@@ -88,6 +91,9 @@ func (m *Memory) All() iter.Seq2[Key, uint64] {
 
 // IsListed implements Store.
 func (*Memory) IsListed() bool { return true }
+
+// TakeOver implements Store.
+func (*Memory) TakeOver() bool { return false }
 
 // Put implements Store.
 func (m *Memory) Put(row Row) {

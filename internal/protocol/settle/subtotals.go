@@ -218,7 +218,7 @@ func (s *Service) inputs(m *sum) []Row {
 
 func (s *Service) keepSubtotal(m *sum) {
 	row := m.made[0]
-	failed := m.err != nil || len(row.Body) > MaxBody
+	failed := m.err != nil
 	s.subtotals.held[m.subtotal] = subtotal{row.Weight, s.Now.Mono, failed}
 	if row.Key = m.subtotal; !failed {
 		s.Store.Put(row)

@@ -95,7 +95,7 @@ func (s *Service) sums(sh *shard) (sums []*sum) {
 	}
 	for key, weight := range weights {
 		// A block's sum becomes several rows, and to hold one says nothing of the others.
-		held := key.Level != Block && key.standsFor(s.held(key.Shard()).weight(key), weight)
+		held := key.Level != Block && key.standsFor(s.held(key.Shard()).soundWeight(key), weight)
 		if !held && !key.standsFor(sh.summed[key], weight) && (key.Level == Process || !s.expired(key)) {
 			due[key] = &sum{shard: sh, Row: Row{Key: key, Weight: weight}}
 			sums = append(sums, due[key])
@@ -168,14 +168,31 @@ func (m *sum) make(store Store, figures Figures) (bytes int) {
 	if m.missed.any() {
 		return 0
 	}
+	bytes = bytesOf(rows)
+	var members ident.Ranges
+	if m.hasMembers() {
+		members = membersOf(rows)
+	}
+	for m.add(rows, members, figures, part); m.err != nil && !m.subtotal.IsSubtotal(); m.add(rows, members, figures, part) {
+		i := m.missed.blame(rows, m.err)
+		if i < 0 || m.missed.any() {
+			m.missed.flawed = nil // Stand-ins have not helped.
+			break
+		}
+		if rows[i] = standIn(rows[i], figures); rows[i].hasMembers() {
+			rows[i].Body = withMembers(nil, rows[i].Body)
+		}
+	}
+	return bytes
+}
+
+// add sets made, or else err.
+func (m *sum) add(rows []Row, members ident.Ranges, figures Figures, part func(Key) Period) {
 	made := Row{Key: m.Key}
 	for _, row := range rows {
-		made.Weight, bytes = made.Weight+row.weightIn(m.Key, row.Weight), bytes+len(row.Body)
+		made.Weight += row.weightIn(m.Key, row.Weight)
 	}
-	if m.hasMembers() {
-		defer m.listMembers(membersOf(rows))
-	}
-	switch rows = dropMembers(rows); {
+	switch rows = dropMembers(slices.Clone(rows)); {
 	case m.Span == Day:
 		made.Body, m.err = over(figures, rows, part, nil)
 	case m.Level == History:
@@ -188,23 +205,23 @@ func (m *sum) make(store Store, figures Figures) (bytes int) {
 	if m.err == nil && m.isRead() && (m.Level == History || !m.subtotal.IsSubtotal()) {
 		made.Body = figures.Brief(made.Body)
 	}
-	if m.err != nil || m.Level != Block {
-		m.made = []Row{made}
-		return bytes
-	}
-	var bodies [MetricShards][]byte
-	bodies, m.err = figures.Split(made.Body)
-	for metricShard, body := range bodies {
-		if made.MetricShard, made.Body = uint8(metricShard), body; body != nil {
-			m.made = append(m.made, made)
+	if m.made = []Row{made}; m.err == nil && m.Level == Block {
+		var bodies [MetricShards][]byte
+		bodies, m.err = figures.Split(made.Body)
+		m.made = nil
+		for metricShard, body := range bodies {
+			if made.MetricShard, made.Body = uint8(metricShard), body; body != nil {
+				m.made = append(m.made, made)
+			}
 		}
 	}
-	return bytes
-}
-
-func (m *sum) listMembers(members ident.Ranges) {
 	for i := range m.made {
-		m.made[i].Body = withMembers(members, m.made[i].Body)
+		if m.hasMembers() {
+			m.made[i].Body = withMembers(members, m.made[i].Body)
+		}
+		if len(m.made[i].Body) > MaxBody {
+			m.err = ErrTooLarge
+		}
 	}
 }
 
@@ -226,7 +243,7 @@ func (s *Service) summed(m *sum) {
 		s.keepSubtotal(m)
 		return
 	}
-	if m.err != nil || slices.ContainsFunc(m.made, func(row Row) bool { return len(row.Body) > MaxBody }) {
+	if m.err != nil {
 		m.made = nil
 		s.expiry.failed++
 	}

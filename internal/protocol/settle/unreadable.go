@@ -23,6 +23,8 @@ type unreadable struct {
 // misses are the rows that a job did not get from the store: those that are gone, and those that it may yet give.
 type misses struct {
 	lost, unread []Key
+	// flawed are the rows that it did get, and could not use (flawed.go).
+	flawed []flaw
 	// abandoned is set if some were not even tried.
 	abandoned bool
 }
@@ -51,6 +53,7 @@ func (s *Service) missed(m misses) {
 		s.dropSubtotals(func(key Key) bool { return slices.Contains(m.lost, key) || slices.Contains(m.unread, key) })
 	}
 	s.lose(m.lost)
+	s.noteFlaws(m.flawed)
 	u := &s.unreadable
 	for _, key := range m.unread {
 		if key.IsSubtotal() {
@@ -98,6 +101,9 @@ func (s *Service) listAgain() {
 		if !s.subtotals.note(key, weight) {
 			s.index(s.shard(key.Shard()), Row{Key: key, Weight: weight})
 		}
+	}
+	if s.unreadable.unlistedTo == 0 {
+		s.takeOver()
 	}
 }
 

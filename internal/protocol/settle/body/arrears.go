@@ -15,10 +15,10 @@ func (b *Body) Named(region, name string) *Body {
 	return &named
 }
 
-// dropNames undoes Named in a body that is not shared yet. Only arrears knows whether the claims are paid.
+// dropNames undoes Named in a body that is not shared yet. Only arrears knows whether the claims are paid. The debtor of Owing stays.
 func (b *Body) dropNames() {
 	if b.period != nil {
-		b.period = b.period.Naming()
+		b.period = b.period.Naming(slices.DeleteFunc(slices.Clone(b.period.Debtors()), func(d summary.Debtor) bool { return d.Name != "" })...)
 	}
 }
 
@@ -42,19 +42,23 @@ func WrittenOff(first, last, until int64, nodes int) *Body {
 }
 
 // arrears returns a body that counts and names the claims among processes' rows of one period which none of them pays, or nil if there are none.
-func (f Figures) arrears(rows []settle.Row) *Body {
+func (f Figures) arrears(rows []settle.Row) (*Body, error) {
 	names := map[ident.Prefix]namesRows{}
 	for _, row := range rows {
-		if head, _, _ := decodeHead(row.Body); head.claims != nil { // A bad row is taken for one of no node.
+		if head, _, _ := decodeHead(row.Body); head.claims != nil {
 			names[row.ID.Prefix(ident.RangeDepth)] = nil
 		}
 	}
 	if len(names) == 0 {
-		return nil
+		return nil, nil
 	}
 	for _, row := range rows {
 		if others, ok := names[row.ID.Prefix(ident.RangeDepth)]; ok {
-			names[row.ID.Prefix(ident.RangeDepth)] = append(others, f.decode(row, selection{metrics: []string{" "}}))
+			b, err := f.decode(row, selection{metrics: []string{" "}})
+			if err != nil {
+				return nil, err
+			}
+			names[row.ID.Prefix(ident.RangeDepth)] = append(others, b)
 		}
 	}
 	first, last := f.span(rows[0].Period)
@@ -74,9 +78,25 @@ func (f Figures) arrears(rows []settle.Row) *Body {
 		}
 	}
 	if !slices.ContainsFunc(epochs, func(a summary.Arrears) bool { return a != summary.Arrears{} }) {
-		return nil
+		return nil, nil
 	}
-	return &Body{period: summary.InArrears(first, epochs).Naming(debtors...)}
+	return &Body{period: summary.InArrears(first, epochs).Naming(debtors...)}, nil
+}
+
+// Owing implements settle.Figures.
+func (f Figures) Owing(key settle.Key) []byte {
+	first, last := f.span(key.Within())
+	owed := summary.InArrears(first, slices.Repeat([]summary.Arrears{{Awaited: 1}}, int(max(last-first, 0)+1)))
+	if key.Level == settle.Process {
+		owed = owed.Naming(summary.Debtor{Nodes: key.ID.Prefix(ident.RangeDepth)})
+	}
+	return (&Body{period: owed}).Bytes()
+}
+
+// Nothing implements settle.Figures.
+func (f Figures) Nothing(p settle.Period) []byte {
+	first, _ := f.span(p)
+	return Nothing(first).Bytes()
 }
 
 // namesRows are those of one name in one period.

@@ -111,7 +111,10 @@ func (f Figures) liveEpoch(rows []settle.Row, wanted selection, sides *summary.S
 	lanes := map[engine.Lane]*Body{}
 	var periods []*summary.Period
 	for _, row := range rows {
-		b := f.decode(row, wanted)
+		b, err := f.decode(row, wanted)
+		if err != nil { // Live answers only stand in for the processes' rows, which are owed until they come.
+			continue
+		}
 		if first, last := b.period.Span(); b.period.NodeEpochs() == 0 || first != last || settle.EpochOf(f.Epochs, first) != row.Period {
 			continue
 		}

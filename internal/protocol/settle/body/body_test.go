@@ -1,6 +1,7 @@
 package body_test
 
 import (
+	stdErrors "errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -169,12 +170,18 @@ func TestAMetricShardThatIsAheadInOneMinutePaysNoDebtOfAnother(t *testing.T) {
 
 func TestARowThatDoesNotFitIsOwedAndSpoilsNoOther(t *testing.T) {
 	misdated := ownRow(2, settle.Period{Start: 2 * start, Span: settle.Minute})
+	key := settle.Key{Source: settle.Source{ID: ident.Of("fra", "n2")}, Period: minute}
 	for _, bad := range [][]byte{misdated.Body, []byte("junk")} {
-		rows := []settle.Row{ownRow(0, minute), ownRow(1, minute), {Key: settle.Key{Period: minute}, Body: bad}}
+		rows := []settle.Row{ownRow(0, minute), ownRow(1, minute), {Key: key, Body: bad}}
+		_, err := figures.Add(rows)
+		if malformed, ok := stdErrors.AsType[*settle.MalformedError](err); !ok || malformed.Key != key {
+			t.Fatalf("the sum gives %v", err)
+		}
+		rows[2].Body = figures.Owing(key)
 		var s historyShards
 		s.addTree([]settle.Row{{Key: settle.Key{Period: minute}, Body: must(figures.Add(rows))}}, func(int) bool { return true })
 		s[0] = append(s[0], settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.Live}, Period: settle.EpochOf(figures.Epochs, first)}, Body: bad})
-		if w, sums := s.read(minute); sums != [2]int64{12, 6} || w.Owed != 6 {
+		if w, sums := s.read(minute); sums != [2]int64{12, 6} || w.Owed < 6 || w.Debts.Count() == 0 || w.Debts.Debtors[0].Nodes != key.ID.Prefix(ident.RangeDepth) {
 			t.Errorf("%v in %+v", sums, w.Census)
 		}
 	}

@@ -114,7 +114,11 @@ func (f Figures) leadingView(rows []settle.Row, omitted []summary.Details, metri
 		case omitted[i] == nil && len(row.Body) >= heavyBytes:
 			return leading, false
 		default:
-			details := f.decode(row, selection{metrics: metrics}).details()
+			b, err := f.decode(row, selection{metrics: metrics})
+			if err != nil {
+				return leading, false
+			}
+			details := b.details()
 			maps.Copy(details, omitted[i])
 			rivals.Add(details)
 		}

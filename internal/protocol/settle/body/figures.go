@@ -1,6 +1,7 @@
 package body
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -81,16 +82,15 @@ func selectionFor(rows []settle.Row, metrics, labels []string) selection {
 	return selection{metrics: metrics, labels: labels}
 }
 
-// decode returns a row's body. One that is malformed, or has epochs outside its period, is taken for one of no node.
-// Its nodes are then owed, and it spoils no other row's figures.
-func (f Figures) decode(row settle.Row, wanted selection) *Body {
+var errMisplaced = errors.New("its figures are not those of its period")
+
+// decode returns a row's body, or a *settle.MalformedError.
+func (f Figures) decode(row settle.Row, wanted selection) (*Body, error) {
 	first, last := f.span(row.Within())
 	isCut := row.Cut != settle.Cut{}
 	b, err := decode(row.Body, summary.Wanted{Names: wanted.metrics, Quarters: wanted.byQuarter || isCut})
 	if err != nil || !b.liesIn(first, last) || b.period == nil && row.Span <= settle.Minute && row.Level != settle.History {
-		if b = (&Body{period: summary.Empty(first)}); row.Span == settle.Day {
-			return &Body{window: summary.Blank(first, last)}
-		}
+		return nil, &settle.MalformedError{Key: row.Key, Cause: cmp.Or(err, errMisplaced)}
 	}
 	if wanted.byQuarter || isCut {
 		b = ByQuarter(b, f.Epochs)
@@ -100,7 +100,7 @@ func (f Figures) decode(row settle.Row, wanted selection) *Body {
 		b = b.cut(summary.Cut{From: int(row.Cut.From), To: int(row.Cut.To), First: first, Last: last})
 	}
 	b.coarsen(wanted.labels)
-	return b
+	return b, nil
 }
 
 // coarsen keeps only some labels, if any are given. The body must not be shared yet.
@@ -126,7 +126,10 @@ func (b *Body) liesIn(first, last int64) bool {
 func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
 	sum, err := fold(rows, func(row settle.Row) (*Body, error) {
-		b := f.decode(row, allOf(rows))
+		b, err := f.decode(row, allOf(rows))
+		if err != nil {
+			return nil, err
+		}
 		if b.marks, b.tenure, b.claims = nil, (Tenure{}), nil; row.Level == settle.Process {
 			b.dropNames()
 		} else if row.Level == settle.Region {
@@ -139,10 +142,12 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 		}
 		return sumWith(summary.AddClusters, parts)
 	})
+	var arrears *Body
 	if err == nil && rows[0].Level == settle.Process {
-		if arrears := f.arrears(rows); arrears != nil {
-			sum, err = Sum(sum, arrears)
-		}
+		arrears, err = f.arrears(rows)
+	}
+	if arrears != nil {
+		sum, err = Sum(sum, arrears)
 	}
 	return encode(sum, err)
 }
@@ -211,16 +216,16 @@ func (f Figures) Join(rows []settle.Row) ([]byte, error) {
 
 func (f Figures) joinPeriods(rows []settle.Row, wanted selection) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
-	return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, wanted), nil },
+	return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, wanted) },
 		func(parts []*Body) (*Body, error) { return sumWith(summary.JoinPeriods, parts) }))
 }
 
 // addBookings decodes and adds up some rows of one source and period.
 func (f Figures) addBookings(rows []settle.Row, wanted selection) (*Body, error) {
 	if len(rows) == 1 {
-		return f.decode(rows[0], wanted), nil
+		return f.decode(rows[0], wanted)
 	}
-	return fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, wanted), nil }, func(parts []*Body) (*Body, error) { return Sum(parts...) })
+	return fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, wanted) }, func(parts []*Body) (*Body, error) { return Sum(parts...) })
 }
 
 // Over implements settle.Figures.
