@@ -207,6 +207,6 @@ func (n *Node) takeLate(now clock.Time, w *Write) (Outcome, error) {
 		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: noRoom}}, nil
 	}
 	n.openFlight().dated = true
-	epoch := min(n.epochs.At(w.At), n.calendar.open+int64(w.Ahead/n.epochs.Length))
+	epoch := n.epochs.Dating(min(w.At, n.epochs.Close(n.calendar.open+int64(w.Ahead/n.epochs.Length))-1))
 	return Outcome{Receipt: Receipt{Epoch: epoch, Counted: true}, Ticket: n.book.LogLate(epoch, &w.Write)}, nil
 }

@@ -1,15 +1,15 @@
 package past
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/settle"
 )
 
 // ErrCut refuses a window that would need more of a part of an hour than is kept.
-var ErrCut = errors.New("the window starts or ends inside an hour of UTC whose minutes are no longer kept")
+var ErrCut = settle.ErrCut
 
 var errStoredWhole = fmt.Errorf("%w, and that hour was stored without its quarters, as by an earlier release: give a later time, or whole hours of UTC", ErrCut)
 

@@ -70,6 +70,19 @@ func peekBrief(store Store, want Row) (Row, bool) {
 	return row, brief != nil && row.Weight == want.Weight
 }
 
+// amountsOf returns those of a row, given its key and weight.
+func (m *misses) amountsOf(store Store, figures Figures, want Row) (a Amounts) {
+	row, isBrief := peekBrief(store, want)
+	rows := []Row{row}
+	if !isBrief {
+		rows = m.get(store, want.Key)
+	}
+	for _, row := range dropMembers(rows) {
+		a = figures.Amounts(row.Body)
+	}
+	return a
+}
+
 // getBriefly is get for rows that over will add up, given their keys and weights. Briefs stand in for as many as they can.
 func (m *misses) getBriefly(store Store, figures Figures, wanted []Row, part func(Key) Period, metrics, labels []string) (all []Row) {
 	for period := range byPart(wanted, part) {

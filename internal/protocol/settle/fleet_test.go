@@ -102,6 +102,8 @@ func (writes) Owing(Key) []byte { return encodeWrites([]uint32{owed}) }
 
 func (writes) Nothing(Period) []byte { return []byte{} }
 
+func (writes) Amounts(body []byte) Amounts { return Amounts{All: int64(len(body) / 4)} }
+
 func (writes) Reopen([]byte, int64) []byte { return nil }
 
 func (writes) Brief(body []byte) []byte { return body }

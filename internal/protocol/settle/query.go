@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 )
@@ -59,6 +60,11 @@ type Query struct {
 	youngFrom int64
 	// expiredTo is the time by which an hour must have ended for its minutes to have expired.
 	expiredTo int64
+	// The replica has evicted its minutes up to evictedTo. Those from recentFrom on are the last to go.
+	evictedTo, recentFrom int64
+	// leading and epochs are the Service's.
+	leading map[Key]time.Duration
+	epochs  clock.Epochs
 }
 
 func (q Query) append(b []byte) []byte {
@@ -220,7 +226,8 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 	}
 	index, figures, isOneSided := slices.Clone(s.held(q.Shard).rows), s.Figures, q.Step != Verbatim && s.readsOneSided(q)
 	q.youngFrom = max(int64((s.Now.Wall-recentFor-time.Hour)/time.Second), s.room.floors[readMinutes])
-	q.expiredTo = int64((s.Now.Wall - MinutesFor) / time.Second)
+	q.expiredTo, q.recentFrom = int64((s.Now.Wall-MinutesFor)/time.Second), int64((s.Now.Wall-recentFor)/time.Second)
+	q.evictedTo, q.leading, q.epochs = s.room.floors[readMinutes], maps.Clone(s.leading), s.Epochs
 	var subtotals map[Key]subtotal
 	if q.Shard.Level == History {
 		subtotals = maps.Clone(s.subtotals.held)
@@ -250,10 +257,16 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 		}
 		return k.Period
 	}
+	covered, gaps, err := q.cover(index, func(row Row) Amounts { return missed.amountsOf(store, figures, row) })
+	if missed.any() {
+		return nil, missed, ErrUnreached
+	} else if err != nil {
+		return nil, missed, err
+	}
 	// A part of a sixth may weigh just as much as a stale subtotal of all of it.
-	maps.DeleteFunc(subtotals, func(k Key, _ subtotal) bool { return !q.hasInOneStep(k.Start, k.sixthEnd()) })
+	maps.DeleteFunc(subtotals, func(k Key, _ subtotal) bool { return len(gaps) > 0 || !q.hasInOneStep(k.Start, k.sixthEnd()) })
 	keys, parts, bytes := []Key{}, map[Key][]Row{}, 0
-	for _, k := range q.cover(index) {
+	for _, k := range covered {
 		if q.Of != (ident.ID{}) && k.ID != q.Of {
 			continue
 		}
@@ -275,7 +288,7 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 		for _, row := range rows {
 			sum.Weight += row.plainWeight(row.Weight)
 		}
-		sum.Body, err = over(figures, dropMembers(slices.Clone(rows)), part, q.Metrics, q.Labels...)
+		sum.Body, err = over(figures, append(dropMembers(slices.Clone(rows)), q.owing(key, gaps, figures)...), part, q.Metrics, q.Labels...)
 		if _, isMalformed := errors.AsType[*MalformedError](err); isMalformed {
 			missed.blame(rows, err)
 			return nil, missed, ErrUnreached
@@ -289,21 +302,24 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 	return result, missed, nil
 }
 
-// cover returns the keys and weights of the fewest rows that make up a query's time. An hour or a day stands for its parts unless they outweigh it.
-func (q Query) cover(index []entry) (rows []Row) {
-	// The rows of one stream and span are read together, whatever their bookings.
-	stream := func(k Key, span Span) Key {
-		if q.Shard.Level == History {
-			k.Source = Source(q.Shard)
-		}
-		return Key{Source: k.Source, Period: k.In(span)}
+// stream returns the key that a row shares with those that are read together with it, whatever their bookings, in a period of some span.
+func (q Query) stream(k Key, span Span) Key {
+	if q.Shard.Level == History {
+		k.Source = Source(q.Shard)
 	}
+	return Key{Source: k.Source, Period: k.In(span)}
+}
+
+// cover returns the keys and weights of the fewest rows that make up a query's time, and the gaps that they leave (cut.go).
+// An hour or a day stands for its parts unless they outweigh it.
+func (q Query) cover(index []entry, amountsOf func(Row) Amounts) (rows []Row, gaps []gap, err error) {
 	lacks, stands := map[Key]int64{}, map[Key]bool{} // lacks has by how much the parts of a row outweigh it.
 	doubted := map[Key]bool{}
 	for _, e := range index {
 		if e.Span >= Hour {
 			lacks[e.Key] -= int64(e.weight)
-			_, stands[stream(e.Key, e.Span)] = q.step(e.Period)
+			_, isWhole := q.step(e.Period)
+			stands[q.stream(e.Key, e.Span)] = isWhole || e.End() <= q.expiredTo && q.cutOf(e.Period) != (Cut{})
 		}
 		if whole, ok := e.rolledInto(); ok {
 			lacks[whole] += int64(e.weightIn(whole, e.weight))
@@ -311,25 +327,28 @@ func (q Query) cover(index []entry) (rows []Row) {
 			doubted[whole] = e.Level == Region && e.Span == Minute && e.Booked == 0 && q.youngFrom > 0 && whole.Start >= q.youngFrom
 		}
 	}
-	for _, hour := range q.hoursToCut(index, lacks) {
-		stands[stream(hour, Hour)] = true
-	}
 	hasInterimParts := func(k Key) bool { return k.Level > Process && k.isBackfill() }
 	for whole, weight := range lacks {
 		if weight > 0 || weight < 0 && doubted[whole] {
-			if delete(stands, stream(whole, Day)); !hasInterimParts(whole) {
-				delete(stands, stream(whole, whole.Span))
+			if delete(stands, q.stream(whole, Day)); !hasInterimParts(whole) {
+				delete(stands, q.stream(whole, whole.Span))
 			}
+		}
+	}
+	if q.Shard.Level != Cluster {
+		if gaps, err = q.fillGaps(index, stands, amountsOf); q.cutsEvictedHours(index, lacks) {
+			err = errHoursEvicted
 		}
 	}
 	for _, e := range index {
 		_, isRead := q.step(e.Period)
+		cut := q.cutOf(e.In(Hour))
 		switch {
-		case stands[stream(e.Key, Day)]:
+		case stands[q.stream(e.Key, Day)]:
 			isRead = e.Span == Day
 		case e.Span == Day:
 			isRead = false
-		case stands[stream(e.Key, Hour)]:
+		case stands[q.stream(e.Key, Hour)] && (e.Span == Hour || cut == Cut{} || e.Start%Hour.Seconds() < int64(cut.To)*quarterSeconds):
 			isRead = e.Span == Hour && (!hasInterimParts(e.Key) || e.isInterim() == (lacks[e.bookedHour()] > 0))
 		default:
 			isRead = isRead && e.Span < Hour
@@ -338,5 +357,5 @@ func (q Query) cover(index []entry) (rows []Row) {
 			rows = append(rows, Row{Key: e.Key, Weight: e.weight, Cut: q.cutOf(e.Period)})
 		}
 	}
-	return rows
+	return rows, gaps, err
 }

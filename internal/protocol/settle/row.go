@@ -236,6 +236,8 @@ type Figures interface {
 	Lacking(rows []Row, metrics, labels []string) []int
 	// Split cuts a body by metric. A metric shard with no metric is nil, but metric shard 0 never is.
 	Split(body []byte) ([MetricShards][]byte, error)
+	// Amounts returns those of a body, or of its brief.
+	Amounts(body []byte) Amounts
 	// Owing returns a body that has no figures, and says that a key's nodes have yet to deliver its period.
 	Owing(Key) []byte
 	// Nothing returns a body that says nothing of a period.

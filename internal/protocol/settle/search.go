@@ -2,7 +2,9 @@ package settle
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"peerstat/internal/protocol/link"
@@ -313,6 +315,8 @@ func (s *Service) fetchFrom(w *search, from *candidate, done func([]Row, error))
 			done(nil, ErrUnreached)
 		case failure == ErrTooLarge.Error():
 			done(nil, ErrTooLarge)
+		case strings.HasPrefix(failure, ErrCut.Error()):
+			done(nil, fmt.Errorf("%w%s", ErrCut, strings.TrimPrefix(failure, ErrCut.Error())))
 		case failure != "":
 			done(nil, errors.New(failure))
 		default:

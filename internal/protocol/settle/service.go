@@ -98,6 +98,8 @@ type Service struct {
 	rivals     rivals
 	subtotals  subtotals
 	unreadable unreadable
+	// leading has until when the readers' hours and days that have just changed may be ahead of their parts.
+	leading map[Key]time.Duration
 	// Reading is held, beside the node, by the one large read that runs.
 	Reading sync.Mutex
 	// saves counts the jobs that wait for the disk.
@@ -124,7 +126,7 @@ func New(h Host) *Service {
 	s.phase = leastPhase + time.Duration(h.Rand.Int64N(int64(mostPhase-leastPhase)))
 	s.calls.lastID = uint16(h.Rand.Uint32())
 	s.expiry.lateUntil, s.expiry.agedAt = h.Now.Mono+keepLateFor, h.Now.Mono
-	s.subtotals.held = map[Key]subtotal{}
+	s.subtotals.held, s.leading = map[Key]subtotal{}, map[Key]time.Duration{}
 	s.scheduleBeat()
 	if h.IsApart != nil {
 		s.sides.allUntil = h.Now.Mono + followsIn
@@ -221,6 +223,7 @@ func (s *Service) run() {
 	s.retryUnreadable()
 	s.listAgain()
 	s.expireReads()
+	s.forgetLeads()
 	s.expire()
 	s.reopenEarlyRows()
 	for _, sh := range s.shards {

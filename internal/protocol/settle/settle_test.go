@@ -171,7 +171,7 @@ func TestHistoryOutlastsEveryNodeAndThenExpires(t *testing.T) {
 	reader := f.up()[0]
 	reader.expect(nil)
 	for _, n := range f.up() {
-		keys := Query{Shard: TopShard(0), To: never}.cover(n.service.held(TopShard(0)).rows)
+		keys, _, _ := Query{Shard: TopShard(0), To: never}.cover(n.service.held(TopShard(0)).rows, nil)
 		if slices.ContainsFunc(keys, func(k Row) bool { return k.Span != Day }) {
 			t.Errorf("a month is not read from days alone: %v", keys)
 		}
@@ -485,6 +485,7 @@ func (opaque) JoinBest([][]Row) ([]byte, error)                      { return ni
 func (opaque) Reopen([]byte, int64) []byte                           { return nil }
 func (opaque) Owing(Key) []byte                                      { return nil }
 func (opaque) Nothing(Period) []byte                                 { return nil }
+func (opaque) Amounts([]byte) Amounts                                { return Amounts{} }
 func (opaque) Brief(body []byte) []byte                              { return body }
 func (opaque) Lacking([]Row, []string, []string) []int               { return nil }
 func (opaque) Split([]byte) (none [MetricShards][]byte, _ error) {

@@ -169,6 +169,7 @@ func (s *Service) index(sh *shard, row Row) *entry {
 	delete(s.unreadable.keys, row.Key)
 	sh.noteCopy(row)
 	s.noteChange(row.Key)
+	s.noteLead(row.Key)
 	at, ok := sh.search(row.Key)
 	if !ok {
 		sh.rows = slices.Insert(sh.rows, at, entry{Key: row.Key})

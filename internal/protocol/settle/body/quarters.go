@@ -33,6 +33,16 @@ const (
 // Cutting returns that of a row of a read's result.
 func (b *Body) Cutting() Cutting { return b.cutting }
 
+// Amounts implements settle.Figures. It counts the node-epochs that have readings. A malformed body has none, and fails when it is added up.
+func (Figures) Amounts(encoded []byte) (a settle.Amounts) {
+	b, _, _ := decodeHead(encoded)
+	for i := 0; b.quarters != nil && i < len(b.quarters); i++ {
+		a.ByQuarter[i] = b.quarters[i].own.total()
+	}
+	a.All = b.own.total()
+	return a
+}
+
 // ByQuarter readies a body to be added to an hour. Unless its epochs lie in one quarter, it must be a sum of bodies that have been readied.
 func ByQuarter(b *Body, epochs clock.Epochs) *Body {
 	first, last := b.Span()
