@@ -14,8 +14,8 @@ import (
 	"peerstat/internal/protocol/wal"
 )
 
-// A named write waits for logCheckWait at most, and is then told to come again.
-const logCheckWait, logCheckRetry = 2 * time.Second, 5 * time.Millisecond
+// A write waits nodeWait at most for the node to catch up. A named one is then told to come again.
+const nodeWait, nodeRetry = 2 * time.Second, 5 * time.Millisecond
 
 // maxPooledEntry is the largest encoding whose memory is used again.
 const maxPooledEntry = 256 << 10
@@ -47,7 +47,7 @@ type backdated struct {
 }
 
 func (s backdated) Record(_ *int64, batches ...*summary.Batch) (api.Receipt, error) {
-	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, At: s.at, Ahead: 3 * time.Hour})
+	pending, err := s.Write(node.Write{Write: own.Write{Batches: batches}, At: s.at, Ahead: 3 * time.Hour, NoReceipt: true})
 	return pending.receipt, err
 }
 
@@ -82,13 +82,17 @@ type Pending struct {
 	ticket  wal.Ticket
 	log     *writeLog
 	// dated is set if it may have a file of its own. Its receipt then waits for the sync, which paces a backlog to what the disk can do.
-	dated bool
+	// With backlog it also waits for the node to add up earlier ones.
+	dated, backlog bool
 }
 
 // Receipt waits a moment for the write to be logged, and with sync for longer until it is saved.
 func (p Pending) Receipt(sync bool) api.Receipt {
 	if !p.receipt.Counted {
 		return p.receipt
+	}
+	if p.backlog {
+		p.log.agent.awaitEnd(func(clock.Time) bool { return p.log.agent.node.HasBacklog() })
 	}
 	var err error
 	if sync {
@@ -154,6 +158,7 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 			return
 		}
 		p.ticket, p.receipt = taken.Ticket, api.Receipt{Epoch: taken.Epoch, Counted: taken.Counted, Reason: taken.Reason, Duplicate: taken.Duplicate, Awaited: taken.Awaited}
+		p.backlog = p.dated && a.node.HasBacklog()
 		if a.keepPromises(now, batches); !taken.Duplicate {
 			p.receipt.Skipped = skipped
 		}
@@ -170,9 +175,12 @@ func (a *Agent) Write(w node.Write) (Pending, error) {
 }
 
 // awaitLogCheck holds up a process's first named writes for the moment that it takes to ask its replicas.
-func (a *Agent) awaitLogCheck() {
-	for start, checking := time.Now(), false; time.Since(start) < logCheckWait; time.Sleep(logCheckRetry) {
-		if a.drive(func(now clock.Time) { checking = a.node.ChecksLog(now) }); !checking {
+func (a *Agent) awaitLogCheck() { a.awaitEnd(a.node.ChecksLog) }
+
+// awaitEnd returns once the node is no longer in some state, or after nodeWait.
+func (a *Agent) awaitEnd(lasts func(clock.Time) bool) {
+	for start, goesOn := time.Now(), false; time.Since(start) < nodeWait; time.Sleep(nodeRetry) {
+		if a.drive(func(now clock.Time) { goesOn = lasts(now) }); !goesOn {
 			return
 		}
 	}

@@ -39,7 +39,7 @@ func TestAHungDiskHoldsUpOneReceiptAndIsUsedAgain(t *testing.T) {
 	number := uint64(0)
 	write := func(size int, sync bool) api.Receipt {
 		number++
-		return Pending{api.Receipt{Counted: true}, l.Append("s", number, make([]byte, size)), l, false}.Receipt(sync)
+		return Pending{api.Receipt{Counted: true}, l.Append("s", number, make([]byte, size)), l, false, false}.Receipt(sync)
 	}
 	// If each waited its half second, these would take longer than any test may.
 	for range 10_000 {

@@ -119,6 +119,11 @@ func (m *Metric) cost() (cost int) {
 	return cost
 }
 
+// mayFold reports whether folding to half its cost would make the metric smaller.
+func (m *Metric) mayFold() bool {
+	return len(m.Series) > 1 || len(m.Series) == 1 && m.Series[0].Labels != collapsed
+}
+
 // maxCensus is about the most labels, counted series by series, that a node's gauge folds at once. Each takes up to 120 bytes.
 const maxCensus = 50_000
 
@@ -187,18 +192,9 @@ const (
 // returns the keys of those dropped. The size of a sketch has no proved bound; this is
 // what makes MaxSize hold all the same.
 func (s *Summary) shed(p plan) (dropped []Key) {
-	limit := cmp.Or(p.size, MaxSize) - absencesRoom
+	limit := MaxSize - absencesRoom
 	if p.headline {
 		limit = MaxHeadlineSize - absencesRoom
-	}
-	drop := func(gone func(*Metric) bool) {
-		s.Metrics = slices.DeleteFunc(s.Metrics, func(m Metric) bool {
-			if gone(&m) {
-				dropped = append(dropped, m.Key)
-				return true
-			}
-			return false
-		})
 	}
 	for {
 		var all bulk
@@ -206,7 +202,7 @@ func (s *Summary) shed(p plan) (dropped []Key) {
 			all.add(&s.Metrics[i])
 		}
 		if all.longest > sketch.MaxEntries {
-			drop(func(m *Metric) bool { return new(bulk).add(m).longest > sketch.MaxEntries })
+			dropped = s.drop(dropped, func(m *Metric) bool { return new(bulk).add(m).longest > sketch.MaxEntries })
 			continue
 		}
 		if all.ceiling() <= limit || all.labels <= maxAllLabels && all.besideLabels()+s.labelsAtMost() <= limit {
@@ -216,12 +212,29 @@ func (s *Summary) shed(p plan) (dropped []Key) {
 		if excess <= 0 {
 			return dropped
 		}
-		if s.forgetNodes(excess) {
-			continue
-		}
-		victims := s.shrink(excess, limit, p)
-		drop(func(m *Metric) bool { return victims[m.Key] })
+		dropped = append(dropped, s.lose(excess, limit, p)...)
 	}
+}
+
+// lose takes one step towards saving excess bytes, and returns the keys of any metrics that it has dropped.
+func (s *Summary) lose(excess, limit int, p plan) []Key {
+	if s.forgetNodes(excess) {
+		return nil
+	}
+	victims := s.shrink(excess, limit, p)
+	return s.drop(nil, func(m *Metric) bool { return victims[m.Key] })
+}
+
+// drop removes some metrics, and appends their keys.
+func (s *Summary) drop(keys []Key, gone func(*Metric) bool) []Key {
+	s.Metrics = slices.DeleteFunc(s.Metrics, func(m Metric) bool {
+		isGone := gone(&m)
+		if isGone {
+			keys = append(keys, m.Key)
+		}
+		return isGone
+	})
+	return keys
 }
 
 // forgetNodes saves about excess bytes by dropping the largest rankings, and reports whether there were any.
@@ -241,13 +254,14 @@ func (s *Summary) forgetNodes(excess int) (dropped bool) {
 }
 
 // shrink saves about excess bytes. It halves large labelled metrics first: those that have folded before, and last those
-// that should never. Then it picks metrics to drop: the largest sketches that are not established, and last any others.
+// that should never. Then it halves any other that has labels to lose, since a metric that is dropped loses its total too.
+// Only then does it pick metrics to drop: the largest sketches that are not established, and last any others.
 func (s *Summary) shrink(excess, limit int, p plan) (victims map[Key]bool) {
 	type candidate struct {
 		*Metric
 		class, size int
 	}
-	const folded, toFold, neverFolds, newSketch, other = 0, 1, 2, 3, 4
+	const folded, toFold, neverFolds, small, smallNeverFolds, newSketch, other = 0, 1, 2, 3, 4, 5, 6
 	candidates := make([]candidate, len(s.Metrics))
 	for i := range s.Metrics {
 		c := candidate{&s.Metrics[i], other, s.Metrics[i].Size()}
@@ -258,6 +272,8 @@ func (s *Summary) shrink(excess, limit int, p plan) (victims map[Key]bool) {
 			c.class = toFold
 		case large:
 			c.class = neverFolds
+		case !p.headline && c.mayFold():
+			c.class = small + oneIf(c.neverFolds)
 		case c.Kind.Plain() != Counter && p.rank(c.Key, c.established) >= newcomer:
 			c.class = newSketch
 		}
@@ -269,7 +285,7 @@ func (s *Summary) shrink(excess, limit int, p plan) (victims map[Key]bool) {
 		if excess <= 0 || c.class != candidates[0].class {
 			break
 		}
-		if excess -= c.size; c.class <= neverFolds {
+		if excess -= c.size; c.class <= smallNeverFolds {
 			c.fold(c.cost()/2, p)
 			excess += c.Size()
 		} else {

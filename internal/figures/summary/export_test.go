@@ -34,3 +34,13 @@ func (m *Metric) SumText() json.Number {
 	}
 	return json.Number(text)
 }
+
+// AppendUnfitted encodes a period as be262857 did, which held it to no ceiling. So its metrics' counts are by the epoch.
+func (p *Period) AppendUnfitted(b []byte) []byte {
+	fine := *p
+	fine.coarse = false
+	return fine.append(b)
+}
+
+// IsCoarse reports whether each metric has one count of reporters for all the epochs.
+func (p *Period) IsCoarse() bool { return p.coarse }

@@ -70,8 +70,8 @@ func (r *reporters) fields() []*int { return []*int{&r.nodes, &r.whole, &r.incom
 
 type periodMetricShard struct {
 	figures *Summary // nil if the metric shard has nothing
-	// reporters has each metric's, for each epoch of the period.
-	reporters map[Key][]reporters
+	// reporters has each metric's. In a coarse period the first epoch stands for all.
+	reporters map[Key]timeline[reporters]
 }
 
 // Counted returns the period of one epoch in which a process was counted. The summary is the one that it froze.
@@ -138,7 +138,7 @@ func Largest(first *Period, others ...*Period) (*Period, error) {
 			rivals[j] = p.slices[i].figures
 		}
 		s, from := larger(rivals...)
-		largest.slices[i] = periodMetricShard{s, map[Key][]reporters{}}
+		largest.slices[i] = periodMetricShard{s, map[Key]timeline[reporters]{}}
 		for key, j := range from {
 			largest.slices[i].reporters[key] = all[j].slices[i].reporters[key]
 		}
@@ -152,10 +152,10 @@ func periodOf(s *Summary, a attendance, counted bool) *Period {
 		if part.isBlank() {
 			continue
 		}
-		shard := periodMetricShard{figures: &Summary{Head: spanHead(s.Epoch, s.Epoch)}, reporters: map[Key][]reporters{}}
+		shard := periodMetricShard{figures: &Summary{Head: spanHead(s.Epoch, s.Epoch)}, reporters: map[Key]timeline[reporters]{}}
 		shard.figures.gather([]*Summary{part}, plan{window: true, period: true})
 		for _, m := range part.Metrics {
-			shard.reporters[m.Key] = []reporters{{nodes: m.Nodes * oneIf(counted), whole: m.whole * oneIf(counted), incomplete: m.Incomplete}}
+			shard.reporters[m.Key] = timelineOf(reporters{nodes: m.Nodes * oneIf(counted), whole: m.whole * oneIf(counted), incomplete: m.Incomplete})
 		}
 		p.slices[i] = shard
 	}
@@ -210,23 +210,30 @@ func addPeriods(parts []*Period, apart bool) (*Period, error) {
 		return nil, err
 	}
 	sum.coarse = slices.ContainsFunc(parts, func(p *Period) bool { return p.coarse })
-	sum.countReporters(func(shard int, key Key) []reporters {
+	var all, spare, last timeline[reporters]
+	sum.countReporters(func(shard int, key Key) timeline[reporters] {
 		if sum.coarse {
-			all := make([]reporters, 1)
+			var total reporters
 			for _, part := range parts {
 				r := part.bounds(shard, key)
 				r.whole *= oneIf(len(part.nodes) == len(sum.nodes))
-				addCounts(all, []reporters{r})
+				total = total.plus(r)
 			}
-			return all
+			return timelineOf(total)
 		}
-		all := make([]reporters, len(sum.nodes))
+		all = all[:0]
 		for _, part := range parts {
-			addCounts(all[part.first-sum.first:], part.slices[shard].reporters[key])
+			all, spare = addReporters(spare, all, part.slices[shard].reporters[key], int(part.first-sum.first)), all
 		}
-		return all
+		if !slices.Equal(all, last) { // Most metrics have the same.
+			last = slices.Clone(all)
+		}
+		return last
 	})
-	return sum, nil
+	if slices.ContainsFunc(sum.nodes, func(a attendance) bool { return a.answers > 0 }) { // It is only read.
+		return sum, nil
+	}
+	return sum.fitted(apart), nil
 }
 
 // JoinPeriods is AddPeriods for different epochs of the same processes, such as an hour's minutes. To stay small, the result
@@ -237,15 +244,19 @@ func JoinPeriods(parts ...*Period) (*Period, error) {
 		return nil, err
 	}
 	sum.coarse = true
-	sum.countReporters(func(shard int, key Key) []reporters {
+	sum.countReporters(func(shard int, key Key) timeline[reporters] {
 		all, epochs := reporters{whole: MaxNodes}, 0
 		for _, part := range parts {
 			all, epochs = all.over(part.bounds(shard, key)), epochs+len(part.nodes)
 		}
 		all.whole *= oneIf(epochs == len(sum.nodes))
-		return []reporters{all}
+		return timelineOf(all)
 	})
-	return sum, nil
+	return sum.fitted(false), nil
+}
+
+func (r reporters) plus(o reporters) reporters {
+	return reporters{min(r.nodes+o.nodes, MaxNodes), min(r.whole+o.whole, MaxNodes), min(r.incomplete+o.incomplete, MaxNodes), min(r.lacking+o.lacking, MaxNodes)}
 }
 
 func (r reporters) over(o reporters) reporters {
@@ -254,32 +265,36 @@ func (r reporters) over(o reporters) reporters {
 
 // bounds returns a metric's reporters as a coarse period has them.
 func (p *Period) bounds(shard int, key Key) reporters {
-	own := p.slices[shard].reporters[key]
-	if p.coarse && own != nil {
-		return own[0]
+	own, has := p.slices[shard].reporters[key]
+	if p.coarse && has {
+		return own.at(0)
 	}
 	all := reporters{whole: MaxNodes}
-	for i, a := range p.nodes {
-		r := at(p, own, p.first+int64(i))
-		r.lacking = max(a.counted-r.whole, 0)
+	for i := range p.nodes {
+		r := own.at(i)
+		r.lacking = max(p.nodes[i].counted-r.whole, 0)
 		all = all.over(r)
 	}
 	return all
 }
 
-// reportersAt returns a metric's reporters in one epoch, or in a coarse period the worst that they may be.
-func (p *Period) reportersAt(shard int, key Key, epoch int64) reporters {
+// reportersOf returns a function that gives a metric's reporters in an epoch, or in a coarse period the worst that they may be.
+func (p *Period) reportersOf(shard int, key Key) func(epoch int64) reporters {
 	if !p.coarse {
-		return at(p, p.slices[shard].reporters[key], epoch)
+		own := p.slices[shard].reporters[key]
+		return func(epoch int64) reporters { return own.at(int(epoch - p.first)) }
 	}
-	r, counted := p.bounds(shard, key), at(p, p.nodes, epoch).counted
-	return reporters{nodes: min(r.nodes, counted), whole: min(max(r.whole, counted-r.lacking), counted), incomplete: min(r.incomplete, counted)}
+	r := p.bounds(shard, key)
+	return func(epoch int64) reporters {
+		counted := at(p, p.nodes, epoch).counted
+		return reporters{nodes: min(r.nodes, counted), whole: min(max(r.whole, counted-r.lacking), counted), incomplete: min(r.incomplete, counted)}
+	}
 }
 
-func (p *Period) countReporters(count func(shard int, key Key) []reporters) {
+func (p *Period) countReporters(count func(shard int, key Key) timeline[reporters]) {
 	for i := range p.slices {
 		if shard := &p.slices[i]; shard.figures != nil {
-			shard.reporters = make(map[Key][]reporters, len(shard.figures.Metrics))
+			shard.reporters = make(map[Key]timeline[reporters], len(shard.figures.Metrics))
 			for j := range shard.figures.Metrics {
 				shard.reporters[shard.figures.Metrics[j].Key] = count(i, shard.figures.Metrics[j].Key)
 			}
@@ -308,7 +323,7 @@ func addFigures(parts []*Period, apart bool) (*Period, error) {
 				return nil, fmt.Errorf("cannot add anything to the live answer of epoch %d", part.first+int64(i))
 			}
 			a.Expectation = Expectation{max(a.Nodes-to[0].Nodes, 0), max(a.InRegion-to[0].InRegion, 0), max(a.Stopped-to[0].Stopped, 0), a.Lapsing &^ to[0].Lapsing}
-			addCounts(to, []attendance{a})
+			to[0].add(a)
 		}
 		sum.debtors = firstDebtors(append(sum.debtors, part.debtors...))
 	}
@@ -327,9 +342,6 @@ func addFigures(parts []*Period, apart bool) (*Period, error) {
 			return nil, err
 		}
 	}
-	if !live {
-		sum.fit(how)
-	}
 	return sum, nil
 }
 
@@ -346,18 +358,10 @@ func addMetricShards(first, last int64, parts []*Summary, p plan) (*Summary, err
 	return s, nil
 }
 
-// counts is a struct of numbers of nodes.
-type counts[T any] interface {
-	*T
-	fields() []*int
-}
-
-func addCounts[T any, P counts[T]](sum, more []T) {
-	for i := range more {
-		from := P(&more[i]).fields()
-		for j, n := range P(&sum[i]).fields() {
-			*n = min(*n+*from[j], MaxNodes)
-		}
+func (a *attendance) add(more attendance) {
+	from := more.fields()
+	for i, n := range a.fields() {
+		*n = min(*n+*from[i], MaxNodes)
 	}
 }
 

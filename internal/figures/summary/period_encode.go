@@ -21,33 +21,43 @@ func blankMetricShard(first, last int64) []byte {
 	return (&Summary{Head: spanHead(first, last)}).Append(nil)
 }
 
-// maxReporters bounds the metrics times the epochs of a decoded period, which its encoding hides.
-const maxReporters = 1 << 23
-
-// Append appends the period's encoding.
+// Append appends the period's encoding, which DecodePeriod reads. It takes at most MaxPeriodSize bytes beside the counters' quarters.
+// A period that is larger gives up some detail for that, as fitted says.
 func (p *Period) Append(b []byte) []byte {
-	head := wire.AppendInt(binary.AppendVarint(nil, p.first), len(p.nodes)<<2|oneIf(p.covers != nil)<<1|oneIf(p.coarse))
-	b = wire.AppendBytes(b, appendDebtors(appendCovers(appendCounts(head, p.nodes), p.covers), p.debtors))
-	usual := p.usualReporters()
-	return appendMetricShards(b, blankMetricShard(p.Span()), func(i int) *Summary { return p.slices[i].figures }, func(b []byte, i int, m *Metric) []byte {
+	if p.mayBeEncoded() {
+		if encoded := p.append(b); len(encoded)-len(b) <= MaxPeriodSize {
+			return encoded
+		}
+	}
+	return p.fitted(false).append(b)
+}
+
+func (p *Period) appendHead(b []byte) []byte {
+	b = wire.AppendInt(binary.AppendVarint(b, p.first), len(p.nodes)<<2|oneIf(p.covers != nil)<<1|oneIf(p.coarse))
+	return appendDebtors(appendCovers(appendCounts(b, timelineOf(p.nodes...), len(p.nodes)), p.covers), p.debtors)
+}
+
+func (p *Period) append(b []byte) []byte {
+	usual, epochs := p.usualReporters()
+	figures := func(i int) *Summary { return p.slices[i].figures }
+	return appendMetricShards(wire.AppendBytes(b, p.appendHead(nil)), blankMetricShard(p.Span()), maxAllLabels, figures, func(b []byte, i int, m *Metric) []byte {
 		own := p.slices[i].reporters[m.Key]
 		if slices.Equal(own, usual) {
 			return wire.AppendBool(b, false)
 		}
-		return appendCounts(wire.AppendBool(b, true), own)
+		return appendCounts(wire.AppendBool(b, true), own, epochs)
 	})
 }
 
-// usualReporters are those of a metric that every counted process reports whole.
-func (p *Period) usualReporters() []reporters {
+// usualReporters returns those of a metric that every counted process reports whole, and for how many epochs a metric has any.
+func (p *Period) usualReporters() (usual timeline[reporters], epochs int) {
 	if p.coarse {
-		return make([]reporters, 1)
+		return nil, 1
 	}
-	usual := make([]reporters, len(p.nodes))
-	for i, a := range p.nodes {
-		usual[i] = reporters{nodes: a.counted, whole: a.counted}
+	for i := range p.nodes {
+		usual = usual.extended(reporters{nodes: p.nodes[i].counted, whole: p.nodes[i].counted}, i+1)
 	}
-	return usual
+	return usual.trimmed(), len(p.nodes)
 }
 
 // DecodePeriod reads what Append wrote, with only the metrics of some names, or all if none is given.
@@ -67,7 +77,7 @@ func (wanted Wanted) Period(b []byte) (*Period, error) {
 	r := wire.NewReader(b)
 	head := wire.NewReader(r.Bytes(len(b)))
 	first, length := head.Varint(), head.Int(MaxPeriod<<2|3)
-	p := &Period{first: first, nodes: readCounts[attendance](head, length>>2), coarse: length&1 != 0}
+	p := &Period{first: first, nodes: readCounts[attendance](head, length>>2).each(length >> 2), coarse: length&1 != 0}
 	if length&2 != 0 {
 		p.covers = readCovers(head, len(p.nodes))
 	}
@@ -77,17 +87,14 @@ func (wanted Wanted) Period(b []byte) (*Period, error) {
 	if head.Err() != nil {
 		return nil, head.Err()
 	}
-	usual, room := p.usualReporters(), maxReporters
+	usual, epochs := p.usualReporters()
 	for i := range p.slices {
-		p.slices[i].reporters = map[Key][]reporters{}
+		p.slices[i].reporters = map[Key]timeline[reporters]{}
 	}
 	figures, err := readMetricShards(r, blankMetricShard(p.Span()), wanted, func(r *wire.Reader, i int, m *Metric) {
 		p.slices[i].reporters[m.Key] = usual
-		if room -= len(usual); room < 0 {
-			r.Fail("too many metrics for so many epochs")
-		}
 		if r.Bool() {
-			p.slices[i].reporters[m.Key] = readCounts[reporters](r, len(usual))
+			p.slices[i].reporters[m.Key] = readCounts[reporters](r, epochs)
 		}
 	})
 	for i, s := range figures {
@@ -99,57 +106,15 @@ func (wanted Wanted) Period(b []byte) (*Period, error) {
 	return p, nil
 }
 
-// appendCounts writes runs of equal counts: each run's length, a mask of the fields that differ from the run before, and those differences.
-func appendCounts[T comparable, P counts[T]](b []byte, all []T) []byte {
-	var last T
-	for len(all) > 0 {
-		run := 1
-		for run < len(all) && all[run] == all[0] {
-			run++
-		}
-		var changes []byte
-		mask, before := 0, P(&last).fields()
-		for i, n := range P(&all[0]).fields() {
-			if *n != *before[i] {
-				mask, changes = mask|1<<i, binary.AppendVarint(changes, int64(*n-*before[i]))
-			}
-		}
-		b, last, all = append(wire.AppendInt(wire.AppendInt(b, run-1), mask), changes...), all[0], all[run:]
-	}
-	return b
-}
-
-func readCounts[T any, P counts[T]](r *wire.Reader, epochs int) []T {
-	var last T
-	all := make([]T, 0, epochs)
-	for fields := P(&last).fields(); len(all) < epochs && r.Err() == nil; {
-		run := 1 + r.Int(epochs-len(all)-1)
-		for i, mask := 0, r.Uvarint(); mask != 0; i, mask = i+1, mask>>1 {
-			if mask&1 == 0 {
-				continue
-			}
-			if change := r.Varint(); i < len(fields) { // Any other is a later version's.
-				if *fields[i] += int(change); *fields[i] < 0 || *fields[i] > MaxNodes {
-					r.Fail("too many nodes")
-				}
-			}
-		}
-		for range run {
-			all = append(all, last)
-		}
-	}
-	return all
-}
-
 // Metric shards repeat each other's labels, so they share a dictionary. Their mask then has the bit sharesLabels.
 const sharesLabels = 1 << MetricShards
 
-// maxSharedLabels bounds the text of the series that do. Metric shards are held to their ceilings one by one, and
-// a label may take two bytes more in a larger dictionary.
+// maxSharedLabels bounds the text of a window's series that do. Its metric shards are held to their ceilings one by one, and
+// a label may take two bytes more in a larger dictionary. A period's are held to theirs together, so they always share.
 const maxSharedLabels = 256 << 10
 
-// sharedDictionary returns that of some metric shards, or nil if each is to have its own.
-func sharedDictionary(all []*Summary) *pairWriter {
+// sharedDictionary returns that of some metric shards, or nil if each is to have its own, as when their labels have more text than mostLabels.
+func sharedDictionary(all []*Summary, mostLabels int) *pairWriter {
 	if len(all) < 2 {
 		return nil
 	}
@@ -159,20 +124,20 @@ func sharedDictionary(all []*Summary) *pairWriter {
 			b.add(&s.Metrics[i])
 		}
 	}
-	if b.labels+minPair*b.credits > maxSharedLabels {
+	if b.labels+minPair*b.credits > mostLabels {
 		return nil
 	}
 	return newPairWriter(all...)
 }
 
-func appendMetricShards(b, last []byte, figures func(metricShard int) *Summary, appendNodes func(b []byte, metricShard int, m *Metric) []byte) []byte {
+func appendMetricShards(b, last []byte, sharedLabels int, figures func(metricShard int) *Summary, appendNodes func(b []byte, metricShard int, m *Metric) []byte) []byte {
 	mask, all := 0, make([]*Summary, 0, MetricShards)
 	for i := range MetricShards {
 		if s := figures(i); !s.isBlank() {
 			mask, all = mask|1<<i, append(all, s)
 		}
 	}
-	pairs, encode := sharedDictionary(all), (*Summary).Append
+	pairs, encode := sharedDictionary(all, sharedLabels), (*Summary).Append
 	defer pairs.release()
 	b = wire.AppendInt(b, mask|sharesLabels*oneIf(pairs.hasPairs()))
 	if pairs.hasPairs() {
@@ -277,7 +242,7 @@ func (w *Window) Append(b []byte) []byte {
 	if w.hasDebts() {
 		head = w.appendDebts(head)
 	}
-	return appendMetricShards(wire.AppendBytes(b, head), blankMetricShard(w.First, w.Last()), func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
+	return appendMetricShards(wire.AppendBytes(b, head), blankMetricShard(w.First, w.Last()), maxSharedLabels, func(i int) *Summary { return w.slices[i] }, func(b []byte, _ int, m *Metric) []byte {
 		share := w.lowest[m.Key]
 		return binary.AppendVarint(binary.AppendVarint(b, int64(share.Whole-m.whole)), int64(w.MostExpected-share.Expected))
 	})

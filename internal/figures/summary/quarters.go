@@ -143,10 +143,10 @@ func (p *Period) Cut(c Cut) (*Period, bool) {
 	}
 	for i, shard := range p.slices {
 		figures, ok := shard.figures.cut(Cut{c.From, c.To, first, last})
-		part.slices[i], isExact = periodMetricShard{figures, map[Key][]reporters{}}, isExact && ok
+		part.slices[i], isExact = periodMetricShard{figures, map[Key]timeline[reporters]{}}, isExact && ok
 		for key, counts := range shard.reporters {
 			if !p.coarse {
-				counts = counts[from:to]
+				counts = counts.cut(int(from), int(to))
 			}
 			part.slices[i].reporters[key] = counts
 		}

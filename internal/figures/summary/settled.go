@@ -92,13 +92,13 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 		s.Metrics = slices.DeleteFunc(s.Metrics, func(m Metric) bool { return m.Kind.IsLate() }) // The own view has that growth at its time.
 		for j := range s.Metrics {
 			m := &s.Metrics[j]
-			side := sides[from[m.Key]]
+			chosen, live := sides[from[m.Key]].reportersOf(shard, m.Key), sides[1].reportersOf(shard, m.Key)
 			m.senders.marks, m.dated = "", m.dated.settle(sides[0], counter, last)
 			w.lowest[m.Key] = m.countNodes(len(expected), func(i int) (reporters, int, bool) {
 				epoch := first + int64(i)
-				r := side.reportersAt(shard, m.Key, epoch)
+				r := chosen(epoch)
 				// A live answer has found the nodes that took the same sender's input.
-				if more := sides[1].reportersAt(shard, m.Key, epoch).incomplete - r.incomplete; more > 0 {
+				if more := live(epoch).incomplete - r.incomplete; more > 0 {
 					r.incomplete, r.whole = r.incomplete+more, max(r.whole-more, 0)
 				}
 				if m.senders.shared { // Own rows find them across a cut too, but not in which epochs.

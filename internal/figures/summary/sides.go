@@ -29,7 +29,7 @@ func (s *Sides) Note(answers ...*Period) {
 		countsMore := live.counted > own.counted || live.counted-live.incomplete > own.counted-own.incomplete
 		for i, shard := range p.slices {
 			for key := range shard.reporters {
-				theirs, ours := p.reportersAt(i, key, p.first), s.own.reportersAt(i, key, p.first)
+				theirs, ours := p.reportersOf(i, key)(p.first), s.own.reportersOf(i, key)(p.first)
 				more := countsMore && (theirs.nodes > ours.nodes || theirs.whole > ours.whole)
 				if live.counted > widest[key] || live.counted == widest[key] && !more {
 					widest[key], adds[key] = live.counted, more

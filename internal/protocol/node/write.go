@@ -25,6 +25,7 @@ type Write struct {
 	// Ahead is how far At may be in the future, for growth that was waiting for later epochs.
 	Ahead time.Duration
 	// NoReceipt is for input whose sender cannot be told to send it again. What the open epoch will not count then settles, if it can be dated.
+	// Such input has ceilings of its own, and is not held to those of dated writes.
 	NoReceipt bool
 	// FirstTry is the feeder's word that it has never sent these readings before.
 	FirstTry bool
@@ -99,7 +100,7 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 	}
 	if result.Counted && doubted {
 		flags := &summary.Batch{Missing: summary.Keys(w.Batches), BestEffort: true}
-		_, _ = n.Write(now, &Write{Write: own.Write{Batches: []*summary.Batch{flags}}, At: w.At}) // It goes where the write went.
+		_, _ = n.Write(now, &Write{Write: own.Write{Batches: []*summary.Batch{flags}}, At: w.At, NoReceipt: w.At != 0}) // It goes where the write went.
 	}
 	if result.Counted && !w.FirstTry && n.statedEpoch(w) == 0 {
 		n.book.NoteUndated(&w.Write, doubted)
@@ -117,6 +118,14 @@ func (n *Node) statedEpoch(w *Write) int64 {
 }
 
 const noRoom = "this node's disk takes nothing, and its memory has no room for more writes: check --data-dir and its free space"
+
+const backlogged = "this node is still adding up earlier dated writes: send this one again in a moment"
+
+// HasBacklog reports whether dated writes come faster than the node adds them up.
+func (n *Node) HasBacklog() bool {
+	isLong, _ := n.book.Backlog()
+	return isLong
+}
 
 // CheckingLog is why a write must wait for what it needs from the log.
 const CheckingLog = "this node is finding out from its peers whether its log is up to date"
@@ -180,8 +189,9 @@ func (n *Node) takeLive(now clock.Time, w *Write) (Outcome, error) {
 func (n *Node) passOver(now clock.Time, w *Write) error {
 	open := n.calendar.open
 	wrongTime := n.time.Off() || n.time.Refuses(open) || n.time.Astray() || n.time.MayMisdate(now) || n.relives(open)
-	if !w.NoReceipt || wrongTime || n.standing.refusal != "" || n.book.IsFull() {
-		return (&summary.Readings{Roster: &n.roster}).Add(w.Batches...) // for its error
+	err := (&summary.Readings{Roster: &n.roster}).Add(w.Batches...)
+	if err != nil || !w.NoReceipt || wrongTime || n.standing.refusal != "" || n.book.IsFull() {
+		return err
 	}
 	if err := w.Encode(nil); err != nil {
 		return err
@@ -205,6 +215,14 @@ func (n *Node) takeLate(now clock.Time, w *Write) (Outcome, error) {
 	if n.book.IsFull() {
 		n.openFlight().spoiled = true
 		return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: noRoom}}, nil
+	}
+	if !w.NoReceipt {
+		if _, isFull := n.book.Backlog(); isFull {
+			return Outcome{Receipt: Receipt{Epoch: n.calendar.open, Reason: backlogged}}, nil
+		}
+		if err := n.book.AdmitLate(&w.Write, &n.roster); err != nil {
+			return Outcome{}, err
+		}
 	}
 	n.openFlight().dated = true
 	epoch := n.epochs.Dating(min(w.At, n.epochs.Close(n.calendar.open+int64(w.Ahead/n.epochs.Length))-1))

@@ -79,8 +79,12 @@ type Book struct {
 	// awaitSync runs beside the node. It returns once an entry is synced, or the disk has had its time.
 	awaitSync func(wal.Ticket)
 
-	rows      []*row
-	lateBytes int
+	rows []*row
+	// lateBytes is what the open pages of late writes hold, and backlog what the closed ones do.
+	lateBytes, backlog int
+	// lateNames are those of the late writes that were taken in the hour namedIn.
+	lateNames summary.DatedNames
+	namedIn   settle.Period
 	// minute is that of the open epoch, and minutes have had a row under the process's own boot.
 	minute     settle.Period
 	minutes    clock.EpochSet
@@ -247,7 +251,9 @@ func (b *Book) offload(job, done func()) {
 func (b *Book) addPages() bool {
 	type addition struct {
 		*row
-		closed  []*Page
+		closed []*Page
+		// isLast is set if the row gets no page after those.
+		isLast  bool
 		encoded []byte
 	}
 	var additions []addition
@@ -258,7 +264,7 @@ func (b *Book) addPages() bool {
 			n++
 		}
 		if n > 0 {
-			additions, r.pages = append(additions, addition{row: r, closed: r.pages[:n]}), slices.Clone(r.pages[n:])
+			additions, r.pages = append(additions, addition{row: r, closed: r.pages[:n], isLast: r.ended && n == len(r.pages)}), slices.Clone(r.pages[n:])
 		}
 	}
 	if additions == nil {
@@ -272,7 +278,10 @@ func (b *Book) addPages() bool {
 	}
 	b.offload(func() {
 		for i := range additions {
-			additions[i].encoded = additions[i].add(additions[i].closed, b.host.Epochs.Length, b.host.Turns)
+			a := &additions[i]
+			if a.encoded = a.add(a.closed, b.host.Epochs.Length, b.host.Turns); a.isLast {
+				a.figures = nil // A backlog has many rows, which take far more memory decoded.
+			}
 		}
 		if synced != wal.Needless {
 			b.awaitSync(synced)
@@ -280,6 +289,9 @@ func (b *Book) addPages() bool {
 	}, func() {
 		var rows []settle.Row
 		for _, a := range additions {
+			for _, p := range a.closed {
+				b.backlog, p.entries = b.backlog-p.bytes, nil
+			}
 			if a.encoded != nil {
 				rows = append(rows, settle.Row{Key: a.key, Weight: a.closed[len(a.closed)-1].weight, Body: a.encoded})
 			}
@@ -330,7 +342,11 @@ func (b *Book) saveIndexes() {
 
 // add returns the row's body with some more pages, or nil if it has nothing.
 func (r *row) add(pages []*Page, epoch time.Duration, turns *body.Turns) []byte {
-	defer turns.Take(r.bytes)()
+	bytes := r.bytes
+	for _, p := range pages {
+		bytes += p.bytes
+	}
+	defer turns.Take(bytes)()
 	for _, p := range pages {
 		r.figures = body.Marked(sum(r.figures, body.Unawaited(p.figures(), p.unawaited)), p.epoch, p.marks)
 		if p.tenure.Disk != 0 && (r.figures != nil || p.tenure.Ended || p.claims != nil) {
@@ -346,15 +362,20 @@ func (r *row) add(pages []*Page, epoch time.Duration, turns *body.Turns) []byte 
 	return encoded
 }
 
-// sum adds two bodies that may be nil. It leaves out the second if the sum is past the limits of one.
+// sum adds two bodies that may be nil. The ceilings on writes keep any two of one row within the limits of one.
+// Were they not, the sum would say that it has lost input in the second's last epoch.
 func sum(all, more *body.Body) *body.Body {
 	if all == nil || more == nil {
 		return cmp.Or(all, more)
 	}
-	if both, err := body.Sum(all, more); err == nil {
-		return both
+	both, err := body.Sum(all, more)
+	if err != nil {
+		_, last := more.Span()
+		var lost replay
+		lost.lose(last)
+		both, _ = body.Sum(all, lost.end()) // That has no figures to overflow.
 	}
-	return all
+	return cmp.Or(both, all)
 }
 
 func (b *Book) put(r settle.Row) {

@@ -59,14 +59,14 @@ func (s *survivors) add(row settle.Row, covered uint64) {
 	s.closed, s.covered[streamOf(row.Key)] = append(s.closed, row), covered
 }
 
-// noteDamage flags a row's minute as incomplete. The flag has a key of its own, since a replica may have an earlier copy of the row.
+// noteDamage flags a row's minute or hour as incomplete. The flag has a key of its own, since a replica may have an earlier copy of the row.
 func (b *Book) noteDamage(key settle.Key, epochs clock.Epochs) {
-	first, last := epochs.OfMinutes(key.Start/60, 1)
+	first, last := epochs.OfMinutes(key.Start/60, key.Span.Seconds()/60)
 	b.damaged = append(b.damaged, damagedRow{key, first})
 	key.Boot = uint32(ident.Mix(uint64(key.Boot), 0, 1))
-	lost := replay{origin: summary.Origin{ID: key.ID}, source: key.Source}
+	lost := newReplay(summary.Origin{ID: key.ID}, key, "", epochs)
 	for epoch := first; epoch <= max(first, last); epoch++ {
-		lost.add(entry{epoch: epoch, Write: Write{Batches: []*summary.Batch{{LostAny: true}}}})
+		lost.lose(epoch)
 	}
 	b.Inherit([]settle.Row{{Key: key, Weight: 1, Body: lost.end().Bytes()}})
 }

@@ -9,8 +9,14 @@ import (
 	"peerstat/internal/protocol/wal"
 )
 
-// maxLateBytes is how much the pages of late writes hold together before they are closed.
-const maxLateBytes = 4 << 20
+const (
+	// maxLateBytes is how much the pages of late writes hold together before they are closed.
+	maxLateBytes = 4 << 20
+	// Closed pages wait in memory to be added up. Past slowBacklog of them receipts wait too, and past maxBacklog late writes are turned away.
+	slowBacklog, maxBacklog = maxLateBytes, 4 * maxLateBytes
+	// maxLateWrites ends a late row. Each adds at most summary.MaxObservations, so no sum of a row's pages overflows.
+	maxLateWrites = summary.MaxNodes / 2
+)
 
 // Page is the part of a row that one epoch adds.
 type Page struct {
@@ -24,6 +30,8 @@ type Page struct {
 	ticket          wal.Ticket
 	// entries are the writes of a late page. Those of any other are in the node's Readings.
 	entries [][]byte
+	// bytes is the memory that those take.
+	bytes int
 	// unawaited counts the page's undated writes that windows may not have waited for.
 	unawaited int
 	marks     []body.Mark
@@ -157,8 +165,22 @@ func (b *Book) logLate(epoch int64, entry []byte) *Page {
 	}
 	p := r.pages[len(r.pages)-1]
 	p.append(entry)
-	p.entries, b.lateBytes = append(p.entries, entry), b.lateBytes+len(entry)+entryOverhead
+	size := len(entry) + entryOverhead
+	p.entries, p.bytes, b.lateBytes = append(p.entries, entry), p.bytes+size, b.lateBytes+size
 	return p
+}
+
+// AdmitLate holds late writes to their ceiling on names, which begins anew in each hour. The error is a *summary.RefusedError.
+func (b *Book) AdmitLate(w *Write, established *summary.Roster) error {
+	if hour := b.minute.In(settle.Hour); hour != b.namedIn {
+		b.lateNames, b.namedIn = summary.DatedNames{}, hour
+	}
+	return b.lateNames.Admit(established, w.Batches)
+}
+
+// Backlog reports whether late writes come faster than they are added up, and whether more must be turned away for now.
+func (b *Book) Backlog() (isLong, isFull bool) {
+	return b.backlog > slowBacklog, b.backlog > maxBacklog
 }
 
 func (b *Book) boundLate() {
@@ -170,9 +192,9 @@ func (b *Book) boundLate() {
 
 // closeLate also ends the late rows of past minutes, or a long backlog would keep all its figures in memory.
 func (b *Book) closeLate() {
-	b.lateBytes = 0
+	b.lateBytes, b.backlog = 0, b.backlog+b.lateBytes
 	for _, r := range b.rows {
-		r.ended = r.ended || r.late && r.key.Period != b.minute
+		r.ended = r.ended || r.late && (r.key.Period != b.minute || r.last > maxLateWrites)
 		if at := slices.IndexFunc(r.pages, func(p *Page) bool { return p.figures == nil }); r.late && at >= 0 {
 			r.pages[at].closeLate()
 		}
@@ -186,6 +208,8 @@ func (p *Page) closeLate() {
 		for _, encoded := range p.entries {
 			if e, err := readEntry(encoded); err == nil {
 				again.add(e)
+			} else {
+				again.lose(p.epoch)
 			}
 		}
 		return again.end()

@@ -15,6 +15,7 @@ import (
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/settle"
+	"peerstat/internal/protocol/settle/body"
 	"peerstat/internal/protocol/wal"
 )
 
@@ -121,6 +122,21 @@ func (b *Book) readRow(key settle.Key) (covered uint64, row settle.Row, err erro
 	return covered, decodeRow(key, covered, snapshot), err
 }
 
+// readRowToPut is readRow for a row that is to be stored as it is. One that be262857 logged may be too large for that, and is encoded again.
+func (b *Book) readRowToPut(key settle.Key) (settle.Row, error) {
+	_, row, err := b.readRow(key)
+	if err != nil || len(row.Body) <= settle.MaxBody {
+		return row, err
+	}
+	defer b.host.Turns.Take(len(row.Body))()
+	figures, err := body.Decode(row.Body)
+	if err != nil {
+		return settle.Row{Key: key}, fmt.Errorf("%s: %w", streamOf(key), err)
+	}
+	row.Body = figures.Bytes()
+	return row, nil
+}
+
 // rebuild adds to a row's last checkpoint or snapshot the writes that came after it.
 func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 	stream, again := streamOf(key), newReplay(summary.Origin{ID: key.ID, Boot: key.Boot}, key, "", cfg.Epochs)
@@ -211,7 +227,7 @@ func (b *Book) readMore() {
 	var failed []settle.Key
 	b.offload(func() {
 		for bytes := 0; len(unread) > 0 && bytes < readBytes; unread = unread[:len(unread)-1] {
-			if _, r, err := b.readRow(unread[len(unread)-1]); errors.Is(err, wal.ErrDamaged) {
+			if r, err := b.readRowToPut(unread[len(unread)-1]); errors.Is(err, wal.ErrDamaged) {
 				damaged = append(damaged, r.Key)
 			} else if err != nil {
 				failed = append(failed, r.Key)

@@ -76,7 +76,7 @@ func (b *Book) putWithheld() bool {
 			r, isLoose := loose[keys[i]]
 			var err error
 			if !isLoose {
-				_, r, err = b.readRow(keys[i])
+				r, err = b.readRowToPut(keys[i])
 			}
 			if errors.Is(err, wal.ErrDamaged) {
 				damaged = append(damaged, r.Key)

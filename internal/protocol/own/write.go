@@ -131,8 +131,14 @@ func (p *replay) add(e entry) {
 		}
 	}
 	r := &replayed{Readings: summary.Readings{Unlimited: true}, epoch: e.epoch, place: e.place}
-	_ = r.add(e) // It was checked before it was logged.
-	p.epochs = append(p.epochs, r)
+	if p.epochs = append(p.epochs, r); r.add(e) != nil { // be262857 did not check input that has no receipt.
+		_ = r.Add(&summary.Batch{Missing: summary.Keys(e.Batches), Lost: true})
+	}
+}
+
+// lose says that an epoch lacks some writes, which may have been of any metric.
+func (p *replay) lose(epoch int64) {
+	p.add(entry{epoch: epoch, Write: Write{Batches: []*summary.Batch{{LostAny: true}}}})
 }
 
 // end returns figures with the entries added, or nil if there is nothing.
@@ -141,7 +147,8 @@ func (p *replay) end() *body.Body {
 	if p.figures != nil {
 		parts = append(parts, p.figures)
 	}
-	for _, r := range p.epochs {
+	for i, r := range p.epochs {
+		p.epochs[i] = nil                                                 // Readings take more memory than their figures.
 		p.origin.Epoch, p.origin.Stopping = r.epoch, r.place.Expected > 0 // That flags its metrics.
 		if leaf := r.Freeze(p.origin); r.place.Expected == 0 {
 			parts = append(parts, body.Amending(body.Uncounted(leaf, p.region), r.writes, p.source))

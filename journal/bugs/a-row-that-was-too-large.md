@@ -1,0 +1,26 @@
+# A row that was too large
+
+A tester sent one request of 3.8 MB: 4,000 series with 700 bytes of labels, for 20 counters. It was confirmed and logged. Dated, its minute was final with 1 order of 101. Undated, it was lost at a crash.
+
+## The cause
+
+The node's summary spelt each label once, and took 3 MB. Its row spelt them once for each of 16 metric shards, and passed 32 MiB. Only sums were fitted to size, and this row was one page. The store then dropped it.
+
+## The fix
+
+- A period's metric shards always share a dictionary, which be262857 reads too. That request keeps all its series.
+- `Period.Append` fits whatever it is given, so no path can make a row that is too large.
+- When room runs out, small labelled metrics now fold before any metric is dropped. Until now 2,000 counters of 18 long series each lost whole metrics, with a flag.
+- A row of an earlier log that is too large is encoded again before it is stored.
+
+See [the ceilings of a row](../the-ceilings-of-a-row.md).
+
+## Tests
+
+`faults.TestWhateverIsConfirmedAtTheCeilingsIsKept`, `summary.TestLabelsThatManyMetricsShareAreKeptExactlyInOneEpochsPeriod` and `own.TestALoggedRowThatIsTooLargeToStoreIsEncodedAgain`.
+
+Real agents had all 101 orders with no fault, a crash and a stop. They also delivered the rows that be262857 had left in their logs.
+
+## Cost
+
+To decode one metric of a large row now reads all the row's labels.
