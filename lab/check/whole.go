@@ -13,16 +13,16 @@ func (e *EpochReport) Whole() bool {
 	if e.Connected == 0 || e.Holders < e.Connected || e.Wait.Infinite > 0 {
 		return false
 	}
-	return !slices.ContainsFunc(e.Violations, Violation.lacksProgress)
+	return !slices.ContainsFunc(e.Violations, Violation.IsLateness)
 }
 
-// lacksProgress reports whether the fault is a late or short answer, as opposed to a wrong one.
-func (v Violation) lacksProgress() bool { return v.Rule == Convergence || v.Rule == Resilience }
+// IsLateness reports whether the fault is a late or short answer, as opposed to a wrong one.
+func (v Violation) IsLateness() bool { return v.Rule == Convergence || v.Rule == Resilience }
 
 // ExcuseStarvation drops the violations that are only late or short answers in epochs whose hosts were starved.
 // Those epochs' own reports keep them.
 func (r *Report) ExcuseStarvation(s *scenario.Scenario) {
-	r.Violations = slices.DeleteFunc(r.Violations, func(v Violation) bool { return v.lacksProgress() && s.Starves(v.Epoch) })
+	r.Violations = slices.DeleteFunc(r.Violations, func(v Violation) bool { return v.IsLateness() && s.Starves(v.Epoch) })
 }
 
 // Wholeness says in one line which measured epochs were whole, and how many datagrams a node sent for one.

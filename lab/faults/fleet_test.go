@@ -12,6 +12,7 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/rollcall"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
@@ -75,7 +76,8 @@ type fleet struct {
 	t testing.TB
 	s *scenario.Scenario
 	// all holds the machines that are not spare.
-	all []int
+	all       []int
+	isChecked bool
 }
 
 func start(t testing.TB, s *scenario.Scenario) *fleet { return startWith(t, s, sim.Options{}) }
@@ -90,6 +92,9 @@ func startWith(t testing.TB, s *scenario.Scenario, o sim.Options) *fleet {
 		if !n.Spare {
 			f.all = append(f.all, i)
 		}
+	}
+	if known.IsPlaying() {
+		t.Cleanup(f.checkAfterSymptom)
 	}
 	return f
 }
@@ -195,16 +200,42 @@ func (f *fleet) checkBut(excused check.Rule) *check.Report {
 // checkExcusing is check for a run in which the test itself must judge each violation.
 func (f *fleet) checkExcusing(excused func(check.Violation) bool) *check.Report {
 	f.t.Helper()
-	f.s.Epochs = max(f.At(f.Now()-f.Deadline(0))-f.s.Warmup+1, 1)
-	report := f.Check()
+	report := f.judge()
 	report.Violations = slices.DeleteFunc(report.Violations, excused)
-	for _, v := range report.Violations[:min(len(report.Violations), 5)] {
-		f.t.Error(v)
-	}
+	failOn(f.t, report.Violations)
 	if report.Answers == 0 {
-		f.t.Error("the checker saw no answers")
+		known.Errorf(f.t, "the checker saw no answers")
 	}
 	return report
+}
+
+// failOn reports the first few violations of each kind. Only lateness can be the symptom of a known bug.
+func failOn(t testing.TB, violations []check.Violation) {
+	t.Helper()
+	const mostShown = 5
+	late, wrong := 0, 0
+	for _, v := range violations {
+		if v.IsLateness() {
+			if late++; late <= mostShown {
+				t.Error(v)
+			}
+		} else if wrong++; wrong <= mostShown {
+			known.Errorf(t, "%v", v)
+		}
+	}
+}
+
+// checkAfterSymptom looks for wrong answers in a known bug's run, which may have ended at its symptom before any check.
+func (f *fleet) checkAfterSymptom() {
+	if f.t.Failed() && !f.isChecked {
+		failOn(f.t, slices.DeleteFunc(f.judge().Violations, check.Violation.IsLateness))
+	}
+}
+
+// judge returns the checker's report on the run so far.
+func (f *fleet) judge() *check.Report {
+	f.s.Epochs, f.isChecked = max(f.At(f.Now()-f.Deadline(0))-f.s.Warmup+1, 1), true
+	return f.Check()
 }
 
 // each runs a parallel subtest for each case.

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ import (
 func untilOneFails(fleets uint64, run func(t *testing.T, seed uint64)) func(*testing.T) {
 	return func(t *testing.T) {
 		for seed := uint64(0); seed < fleets && !t.Failed(); seed++ {
-			run(t, seed)
+			t.Run(fmt.Sprint(seed), func(t *testing.T) { run(t, seed) })
 		}
 	}
 }

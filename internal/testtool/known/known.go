@@ -30,6 +30,9 @@ func Limit(t *testing.T, title, symptom string, body func(*testing.T)) {
 	run(t, title, symptom, body, t.Errorf)
 }
 
+// IsPlaying reports whether this process runs the body of Bug or Limit.
+func IsPlaying() bool { return os.Getenv(direct) != "" }
+
 // unexcused marks a failure that no known issue covers.
 const unexcused = "no known issue excuses this"
 
