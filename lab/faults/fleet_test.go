@@ -93,7 +93,7 @@ func startWith(t testing.TB, s *scenario.Scenario, o sim.Options) *fleet {
 			f.all = append(f.all, i)
 		}
 	}
-	if known.IsPlaying() {
+	if known.IsPlaying() && !o.Unfed { // The checker knows only the scenario's readings.
 		t.Cleanup(f.checkAfterSymptom)
 	}
 	return f
