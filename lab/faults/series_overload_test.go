@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
+	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 )
 
@@ -93,11 +93,12 @@ func TestADeployOnSaturatedHostsLosesNoReading(t *testing.T) {
 		deployAndScaleIn(s, s.Calendar().Open(4), 20, 4*scenario.StopWithin)
 		f := start(t, s)
 		f.until(f.Deadline(8) + time.Second)
-		for _, v := range f.Check().Violations {
-			if strings.Contains(fmt.Sprint(v), "had confirmed") {
+		f.checkExcusing(func(v check.Violation) bool {
+			if v.Rule == check.HandOver {
 				t.Error(v)
 			}
-		}
+			return v.Rule == check.HandOver
+		})
 	}))
 }
 
