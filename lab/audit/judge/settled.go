@@ -54,11 +54,8 @@ type settledRead struct {
 // stretch is the epochs from first to last, which must have the writes up to lastDue.
 type stretch struct{ first, last, lastDue int64 }
 
-// amounts are what a stretch may have. Lossy is set if any of its confirmed writes may be lost.
-type amounts struct {
-	cells map[cell]*amount
-	lossy bool
-}
+// amounts are what a stretch may have.
+type amounts map[cell]*amount
 
 // checkSettled tests every read of the settled view.
 func (j *judge) checkSettled() {
@@ -150,13 +147,11 @@ func (j *judge) checkSettledRead(read *settledRead, writes []settledWrite, known
 			lastDue = b.Epoch
 		}
 		in := stretch{b.Window.First, b.Epoch, lastDue}
-		truth := known.get(in, func() amounts { return j.amounts(q, writes, in) })
-		want, lossy := maps.Clone(truth.cells), truth.lossy
+		want := maps.Clone(known.get(in, func() amounts { return j.amounts(q, writes, in) }))
 		got := b.cells("")
 		for _, region := range b.Regions {
 			maps.Copy(got, region.cells(region.Name))
 		}
-		due := healed || b.Final && !lossy
 		for c := range got {
 			want[c] = cmp.Or(want[c], new(amount))
 		}
@@ -164,7 +159,7 @@ func (j *judge) checkSettledRead(read *settledRead, writes []settledWrite, known
 			m := cmp.Or(got[c], new(metric))
 			n := m.amount(c.metric)
 			test(NeverAbove, n.Cmp(&a.most) <= 0, "%+v from epoch %d is %v, of at most %v", c, b.Window.First-j.origin, n, &a.most)
-			if due {
+			if healed || b.Final {
 				test(Heals, n.Cmp(&a.least) >= 0, "%+v from epoch %d is %v, of at least %v; it is owed %d", c, b.Window.First-j.origin, n, &a.least, b.Window.Owed)
 			}
 			if len(a.values) > 0 && m.Count == len(a.values) {
@@ -184,12 +179,11 @@ func (j *judge) checkSettledRead(read *settledRead, writes []settledWrite, known
 }
 
 func (j *judge) amounts(q query, writes []settledWrite, in stretch) amounts {
-	all, lossy := map[cell]*amount{}, false
+	all := amounts{}
 	for _, w := range writes {
 		if w.last < in.first || w.first > in.last {
 			continue
 		}
-		lossy = lossy || !w.sure && w.receipt != nil
 		for _, point := range j.Points(w.Event, q.selects) {
 			cells := []cell{{metric: point.Name}}
 			if len(q.by) > 0 {
@@ -211,7 +205,7 @@ func (j *judge) amounts(q query, writes []settledWrite, in stretch) amounts {
 	for _, a := range all {
 		slices.Sort(a.values)
 	}
-	return amounts{all, lossy}
+	return all
 }
 
 // cells returns an answer's metrics and their groups, or those of one of its regions.

@@ -32,3 +32,20 @@ func TestAWindowMayLackAWriteOnlyBeforeItsDeadlineAndIfItSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatMayBeLostExcusesNoOtherInAFinalWindow(t *testing.T) {
+	const epoch = 599
+	confirmed := func(token uint64, survives bool) settledWrite {
+		w := &write{Event: &record.Event{Plain: true, Token: token}, receipt: &record.Event{Counted: true}}
+		return settledWrite{w, epoch, epoch, survives}
+	}
+	written := []settledWrite{confirmed(9, true), confirmed(99, false)} // They add 10 and 100.
+	for sum, broken := range map[int]int{110: 0, 10: 0, 0: 1} {
+		j := &judge{Plan: &record.Plan{EpochSeconds: 10, Regions: []int{1}}, Report: newReport()}
+		text := fmt.Sprintf(`{"status":"converged","epoch":%d,"final":true,"window":{"first_epoch":%d},"counters":{%q:{"sum":%d}}}`, epoch, epoch-5, record.Checksum, sum)
+		read := &record.Event{Sent: j.Opens(epoch+1) + settlesIn, Code: http.StatusOK, Query: "?metric=" + record.Checksum, Text: text}
+		if j.checkSettledRead(&settledRead{read, &process{}, false, j.Report}, written, new(memo[stretch, amounts])); j.Broken[Heals] != broken {
+			t.Errorf("with a sum of %d: got %v", sum, j.Broken)
+		}
+	}
+}
