@@ -197,6 +197,17 @@ func (f *fleet) checkBut(excused check.Rule) *check.Report {
 	return f.checkExcusing(func(v check.Violation) bool { return v.Rule == excused })
 }
 
+// checkExpecting is check for a known bug whose symptom is that one rule breaks.
+func (f *fleet) checkExpecting(symptom check.Rule) {
+	f.t.Helper()
+	f.checkExcusing(func(v check.Violation) bool {
+		if v.Rule == symptom {
+			f.t.Error(v)
+		}
+		return v.Rule == symptom
+	})
+}
+
 // checkExcusing is check for a run in which the test itself must judge each violation.
 func (f *fleet) checkExcusing(excused func(check.Violation) bool) *check.Report {
 	f.t.Helper()

@@ -184,7 +184,11 @@ func TestASeriesShardOfNoNodeIsNotReadAsAnEpochsLabelledMetrics(t *testing.T) {
 func TestWindowsAreReadTwoMinutesAfterCrashesOnASaturatedHost(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "Windows can be unreadable on hosts that stay saturated", `two minutes after the last fault.* has no window`, inDraws(10, func() *scenario.Scenario {
-		return scenario.Settling(3100721)
+	known.Bug(t, "Windows can be unreadable on hosts that stay saturated", `two minutes after the last fault.* has no window`, untilOneFails(10, func(t *testing.T, draw uint64) {
+		s := scenario.Settling(3100721)
+		s.Luck = draw
+		f := start(t, s)
+		f.until(s.End())
+		f.checkExpecting(check.Heals)
 	}))
 }

@@ -93,12 +93,7 @@ func TestADeployOnSaturatedHostsLosesNoReading(t *testing.T) {
 		deployAndScaleIn(s, s.Calendar().Open(4), 20, 4*scenario.StopWithin)
 		f := start(t, s)
 		f.until(f.Deadline(8) + time.Second)
-		f.checkExcusing(func(v check.Violation) bool {
-			if v.Rule == check.HandOver {
-				t.Error(v)
-			}
-			return v.Rule == check.HandOver
-		})
+		f.checkExpecting(check.HandOver)
 	}))
 }
 

@@ -42,6 +42,9 @@ func Errorf(t testing.TB, format string, args ...any) {
 	t.Errorf(unexcused+": "+format, args...)
 }
 
+// IsUnexcused reports whether a test's output has a failure of Errorf.
+func IsUnexcused(output string) bool { return strings.Contains(output, unexcused) }
+
 func run(t *testing.T, issue, symptom string, body func(*testing.T), unexpected func(format string, args ...any)) {
 	t.Helper()
 	if os.Getenv(direct) == t.Name() {
@@ -54,7 +57,7 @@ func run(t *testing.T, issue, symptom string, body func(*testing.T), unexpected 
 	shown := regexp.MustCompile(".*(?:" + symptom + ").*").Find(output)
 	_, failed := errors.AsType[*exec.ExitError](err)
 	switch {
-	case strings.Contains(string(output), unexcused):
+	case IsUnexcused(string(output)):
 		unexpected("known issue %q: the test failed in another way too:\n%s", issue, output)
 	case failed && shown != nil:
 		t.Logf("known issue %q: %s", issue, strings.TrimSpace(string(shown)))
