@@ -7,7 +7,7 @@
 **Cause.** The old release cannot decode some newer rows, and adds them up as empty ones at their full weight. A right sum weighs the same, so it was never made, or never taken. be262857 did the same with [rows that it had written itself](an-unreadable-row-passed-for-an-empty-one.md).
 
 **Fix.** The store's journal has a signature, which every earlier release drops at its first write. A node that finds none adds a blank row of weight 1 to each period of each cluster that it holds (`settle/takeover.go`).
-Every sum above is then lighter than its parts, and is made again. Processes' hours whose minutes are held, and subtotals, are dropped and made again too.
+Every sum above is then lighter than its parts, and is made again. Processes' hours and days whose parts the node holds, and subtotals, are dropped and made again too.
 
 | Other option | Why not |
 | --- | --- |
@@ -20,7 +20,7 @@ Every sum above is then lighter than its parts, and is made again. Processes' ho
 **Left.** A process's hour that ac96335f made of minutes which it could not read is mended only while those minutes are kept, which is six hours.
 Nodes that are replaced with no folder take nothing over.
 
-**Tests.** `settle.TestSumsThatAnEarlierReleaseLeftShortAreMadeAgain` and `rowstore.TestAStoreKnowsWhetherAnEarlierReleaseHasWrittenToIt`.
+**Tests.** `settle/takeover_test.go` and `rowstore.TestAStoreKnowsWhetherAnEarlierReleaseHasWrittenToIt`.
 
 **Cost.** Once for each node's upgrade, the last eight days are added up again, newest first and at the usual pace. Windows keep their figures meanwhile, but may not be `final`.
 The journal gains a frame that earlier releases skip.

@@ -6,21 +6,23 @@ package settle
 // To each period of which it holds processes' rows, it adds a row that says nothing, and weighs 1. Every sum above is then outweighed by its parts.
 // No other row's weight changes, so none can hide a later version of itself.
 
-// takeOver does that if it is due. It also drops what can be made again from the node's own store.
+// takeOver does that if it is due. Blank rows do not reach the hours of other processes, or days whose processes' rows have expired.
+// The node has the parts of those itself, so it drops them.
 func (s *Service) takeOver() {
 	if !s.Store.TakeOver() {
 		return
 	}
 	s.dropSubtotals(func(Key) bool { return true })
 	for _, sh := range s.shards {
-		if sh.name.Level != Cluster {
+		parts := map[Key]uint64{}
+		for _, e := range sh.rows {
+			if whole, ok := e.rolledInto(); ok && (whole.Level == Process || whole.Span == Day) {
+				parts[whole] += e.weightIn(whole, e.weight)
+			}
+		}
+		if s.drop(sh, func(e *entry) bool { return e.weight == parts[e.Key] }); sh.name.Level != Cluster {
 			continue
 		}
-		isMadeAgain := map[Key]bool{}
-		for _, e := range sh.rows {
-			isMadeAgain[e.Key] = e.Span == Hour && e.weight == sh.weightOfMinutes(e.Key)
-		}
-		s.drop(sh, func(e *entry) bool { return isMadeAgain[e.Key] })
 		for _, key := range sh.blankKeys(s.Rand.Uint32()) {
 			s.keep(sh, Row{Key: key, Weight: 1, Body: s.Figures.Nothing(key.Period)})
 		}

@@ -51,3 +51,24 @@ func TestSumsThatAnEarlierReleaseLeftShortAreMadeAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestAShortDayIsMadeAgainThoughOnlyItsHoursAreLeft(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	f.epochs(6)
+	f.run(time.Minute)
+	f.skip(OpenFor + day)
+	f.run(keepLateFor + healsWithin)
+	for _, n := range f.nodes {
+		n.crash()
+		for key, weight := range n.store.All() {
+			if key.Span == Day {
+				n.store.Put(Row{Key: key, Weight: weight})
+			}
+		}
+	}
+	for _, n := range f.nodes {
+		n.upgrade()
+	}
+	f.run(healsWithin)
+	f.nodes[0].expect(nil)
+}
