@@ -57,4 +57,5 @@ Two waits that real agents had shown once each were then repeated in the simulat
 
 The first did not show until the stop came just after a close, with the dated row made and not yet sent.
 
-**Still open:** `TestAMinuteWhoseRowsWereLostWithAllTheirKeepersTurnsFinal`. The minute that stays owed there is the one before the crash, and its count of nodes is whole. So it is probably one slice's sums that were lost as they rose. A write-off covers ids, and cannot excuse a slice.
+**Still open:** `TestAMinuteWhoseRowsWereLostWithAllTheirKeepersTurnsFinal`. The minute that stays owed there is the one before the crash, and its count of nodes is whole. The stores show why. The lost regions' sums of metric shard 0 had only two copies, both in those regions, so it counts 6 nodes. The counter's shard had risen, and counts all 10.
+A shard that holds more than shard 0 counts is how a window sees that shard 0 is behind, and a write-off cannot say which shards are lost for good.

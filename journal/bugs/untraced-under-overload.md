@@ -20,7 +20,7 @@ None of these has a test yet.
 - With dated writes, some `--ephemeral` stops of a scale-in took 22 s though peers stayed, and one exited with 6. A hundred simulated scale-ins with writes of all ages, twenty of them on strained hosts, did not repeat that. Nor did 69 stops of real agents.
 - After a kill and a rollback to e10c37fd, that minute was exact but stayed owed, in 5 fleets of 6.
 - With its clock 50 s behind, an OTLP sender's backlog landed a minute early after a crash, flagged.
-- A new region's first node was killed within 0.1 s of its first `saved` write. The minute was final at 0, and later had 1,000. The fleet had not heard of the node.
+- A new region's first node was killed within 0.1 s of its first `saved` write. The minute was final at 0, and later had 1,000. The fleet had not heard of the node. Such a write's receipt says `"awaited": false`, and the minute's `amended` rises when it comes (`faults.TestAWriteOfANewRegionsFirstNodeThatCrashesIsAwaitedOrAmends`).
 - After all clocks stepped over six hours ahead, windows lacked earlier dated writes, and said `owed`.
 - Hours of a whole fleet's outage stayed owed when disks were replaced just after the restart.
 - A rename on the same folder loses seconds of OTLP growth, flagged.

@@ -8,7 +8,6 @@ import (
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -39,9 +38,8 @@ func TestNodesThatAreBackAfterHoursPayNoDebtOfANewcomer(t *testing.T) {
 }
 
 func TestMinutesAreFinalAfterABootWithClocksWeeksBehind(t *testing.T) {
-	t.Parallel()
-	known.Bug(t, "A minute can stay owed though nothing more is due", `lacks 0 writes, and owes [1-9]`, func(t *testing.T) {
-		const behind = 35 * 24 * time.Hour
+	const day = 24 * time.Hour
+	each(t, map[string]time.Duration{"9 days": 9 * day, "35 days": 35 * day, "50 years": 50 * 365 * day}, func(t *testing.T, behind time.Duration) {
 		w := startWriters(t, 0)
 		w.until(w.midway(5))
 		w.writeFor(2 * time.Minute)

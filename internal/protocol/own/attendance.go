@@ -86,6 +86,7 @@ func (a *attendance) satOut(first, last int64) *body.Body {
 func (b *Book) attend(epoch int64) (ids ident.Ranges, again bool) {
 	a := &b.attendance
 	b.withdrawAbsences(epoch)
+	a.resume(epoch, lateEpochs(b.host.Epochs))
 	if a.next < epoch {
 		b.makeUp(a.next, epoch-1)
 	}
@@ -109,6 +110,17 @@ func (b *Book) attend(epoch int64) (ids ident.Ranges, again bool) {
 	a.next, a.sure, a.relives, a.attendedAt = epoch+1, true, again && ids != nil, b.host.Now.Mono
 	b.saveAttendance()
 	return ids, again
+}
+
+// resume is for a clock that has been over so many epochs behind, and is right again. Nothing is made up across such a gap,
+// so the node goes on from where it was before, as if it had crashed there.
+func (a *attendance) resume(epoch, late int64) {
+	if epoch-a.next <= late {
+		return
+	}
+	if before := a.accounted.Between(epoch-late, epoch-1); before.Last() != 0 {
+		a.next, a.uncovered, a.redo.next, a.redo.uncovered = before.Last()+1, before.Last()-1, 0, 0
+	}
 }
 
 // coverAgain covers the epochs that have passed a second time without a page, just before one. Their replicas may have reopened them.
