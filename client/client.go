@@ -182,9 +182,15 @@ func (c *Client) Offer(ctx context.Context, writes []api.Readings) (api.Receipt,
 	return receipt, err
 }
 
-// checkText refuses labels' values and members that are not UTF-8. JSON would replace their bad bytes, and so make different ones alike.
+// checkText refuses text that is not UTF-8. JSON would replace its bad bytes, and so make different texts alike. The agent itself refuses such names.
 func checkText(writes ...api.Readings) error {
 	for _, w := range writes {
+		if f := w.Feeder; f != nil && (!utf8.ValidString(f.ID) || !utf8.ValidString(f.Position)) {
+			return fmt.Errorf("the feeder %.80q or its position %.80q is not valid UTF-8; give bytes in hexadecimal", f.ID, f.Position)
+		}
+		if p := w.Promise; p != nil && !utf8.ValidString(p.Feeder) {
+			return fmt.Errorf("the feeder %.80q is not valid UTF-8", p.Feeder)
+		}
 		for name, value := range w.Labels {
 			if !utf8.ValidString(value) {
 				return fmt.Errorf("the label %.80q has the value %.80q, which is not valid UTF-8", name, value)

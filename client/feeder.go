@@ -46,6 +46,7 @@ func (f *Feeder) Record(ctx context.Context, writes ...api.Readings) (api.Receip
 
 // RecordThrough is Record for a program that reads its input from a file or a queue.
 // The agent logs the position with the readings, so it has both or neither. After an error, Position tells which.
+// A position that is not UTF-8 is refused, so give a binary one in hexadecimal.
 func (f *Feeder) RecordThrough(ctx context.Context, position string, writes ...api.Readings) (api.Receipt, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -69,8 +70,7 @@ func (f *Feeder) RecordThrough(ctx context.Context, position string, writes ...a
 
 // isAnothers reports whether the agent's latest write has this feeder's last number, but not the position that went with it.
 func (f *Feeder) isAnothers(latest *api.Feeder, position string) bool {
-	asSent := string([]rune(position)) // JSON replaces each byte that is not UTF-8.
-	return latest != nil && latest.Sequence == f.sequence && latest.Position != asSent && position != "" && latest.Position != ""
+	return latest != nil && latest.Sequence == f.sequence && latest.Position != position && position != "" && latest.Position != ""
 }
 
 // Position returns that of the last write which the agent has from this id. It is empty if the agent does not know, as with a new or restored disk.
