@@ -63,6 +63,7 @@ func (e *export) setGauge(r *reading) {
 		return
 	}
 	e.arrive(s, r)
+	mark(&e.gaugeSenders, sender)
 	from := s.at
 	if first, had := e.unpaired[r.id]; had && s.at == 0 {
 		delete(e.unpaired, r.id)

@@ -39,18 +39,47 @@ func (s *series) join(to *company, p growth.Point, now time.Duration) {
 	}
 }
 
-// mayHaveEnded reports whether a gauge has been reported since without this series, which has not shown that it has a timer of its own.
-func (s *series) mayHaveEnded(now time.Duration) bool {
+// wasLeftOut reports whether a series' process has reported its gauge since without it. Its reading may then have moved to another series.
+func (s *series) wasLeftOut(now time.Duration) bool {
 	latest := s.sender.anchors[s.key]
 	switch {
 	case latest == nil || latest.at-s.at <= jitter:
 		return false
 	case s.company != nil && max(s.company.next, s.company.nextOf[s.key])-s.at > jitter:
 		return true
-	case s.start != 0 && latest.start == s.start && latest.company != s.company && !s.sender.isShared(now) && latest.at-s.at > s.period()/4:
-		return true // One process has sent both, and not as parts of one report.
 	}
-	return latest.at-s.at > latest.period()/2 && !s.isSteady() && !s.sender.isShared(now)
+	// One process has sent both, and not as parts of one report.
+	return s.start != 0 && latest.start == s.start && latest.company != s.company && !s.sender.isShared(now) && latest.at-s.at > s.shortest()/4
+}
+
+// mayHaveEnded reports whether a gauge has been reported since without this series, which has not shown that it has a timer of its own.
+func (s *series) mayHaveEnded(now time.Duration) bool {
+	latest := s.sender.anchors[s.key]
+	return s.wasLeftOut(now) || latest != nil && latest.at-s.at > max(latest.period()/2, jitter) && !s.isSteady() && !s.sender.isShared(now)
+}
+
+// isBack reports whether a point comes after its series was absent from some reports of its gauge.
+func (s *series) isBack(p growth.Point) bool {
+	latest := s.sender.anchors[s.key]
+	return latest != nil && latest.at-s.at > jitter && p.At-s.at > s.shortest()*3/2
+}
+
+// awaitLeftOut adds the series that a sender's report has left out to those that the filled epoch awaits, and reports whether there are any.
+func (e entry) awaitLeftOut(from *sender) (found bool) {
+	if e.filled != e.open.epoch {
+		return false
+	}
+	var awaited map[*series]bool
+	for _, s := range e.open.awaited[from] {
+		mark(&awaited, s)
+	}
+	for s := range from.all() {
+		if s.key.Kind == summary.Gauge && !awaited[s] && s.wasLeftOut(e.now) && e.lacks(s) {
+			put(e.open.awaited, from, append(e.open.awaited[from], s))
+			found = true
+		}
+	}
+	return found
 }
 
 // restoreCompanies goes by the saved dates. A gauge's series that is older than another may have been left out.

@@ -203,7 +203,7 @@ func TestSeriesInEveryEncoding(t *testing.T) {
 		"held up":                  {epochs: [][]string{{add("a", -40, -30, 3), "counter n=3 incomplete"}}},
 		"a day old":                {problem: codeRejected, epochs: [][]string{{add("a", -86410, -86400, 3), flagged}}},
 		"slow beside fast": {epochs: [][]string{
-			{""}, {""}, {add("slow", 0, 28, 28), add("fast", 20, 28, 1), "counter n=11"}, {add("fast", 28, 38, 1), "counter n=11"}, {add("fast", 38, 48, 1), "counter n=9"},
+			{""}, {""}, {add("slow", 0, 28, 28), add("fast", 20, 28, 1), "counter n=11"}, {add("fast", 28, 38, 1), "counter n=11"}, {add("fast", 38, 48, 1), "counter n=9 incomplete"},
 		}},
 		"slow, and older than the agent": {epochs: [][]string{{add("a", -12, 8, 20), "counter n=10 incomplete"}, {"counter n=10 incomplete"}, {add("a", 8, 28, 20), "counter n=10"}}},
 		"slow once": {epochs: [][]string{

@@ -129,6 +129,11 @@ func (s *series) runsBeside(other *series) bool {
 // longest is the series' interval. A report out of turn, as when a program exits, does not shorten it.
 func (s *series) longest() time.Duration { return max(s.interval, s.before) }
 
+// shortest is the time between its process's reports, which an absence from some of them does not lengthen.
+func (s *series) shortest() time.Duration {
+	return min(s.period(), cmp.Or(s.interval, s.period()), cmp.Or(s.before, s.period()))
+}
+
 // period is the time between its points, as far as that is known.
 func (s *series) period() time.Duration { return cmp.Or(s.longest(), s.sender.interval) }
 

@@ -20,7 +20,7 @@ type serviceMetric struct {
 
 func (s *series) serviceMetric() serviceMetric { return serviceMetric{s.sender.service, s.key} }
 
-// arrival is the first point of a metric's newest process, or of a gauge's newest series.
+// arrival is the first point of a metric's newest process, or of the gauge's series that last came or came back.
 type arrival struct {
 	sender           uint64
 	start, at, heard time.Duration
@@ -31,7 +31,7 @@ func (a arrival) mayReplace(s *series) bool {
 	isGauge, feeding := s.key.Kind == summary.Gauge, s.sender.feeding
 	switch {
 	case a.sender == s.sender.id:
-		return isGauge && feeding && a.at-s.at > max(s.period()/2, jitter)
+		return isGauge && feeding && a.at-s.at > max(s.shortest()/2, jitter)
 	case isGauge:
 		return s.at < a.start || feeding && (s.at < a.at || s.heard < a.heard)
 	}
@@ -41,7 +41,7 @@ func (a arrival) mayReplace(s *series) bool {
 
 // arrive notes a series' point, which is about to be taken.
 func (e *export) arrive(s *series, r *reading) {
-	if s.at == 0 && (s.key.Kind == summary.Gauge || !s.sender.feeding) {
+	if isGauge := s.key.Kind == summary.Gauge; s.at == 0 && (isGauge || !s.sender.feeding) || isGauge && s.isBack(r.point) {
 		put(e.arrivals, s.serviceMetric(), arrival{s.sender.id, r.point.Start, r.point.At, e.now})
 	}
 	_, isWatched := e.arrivals[s.serviceMetric()]
