@@ -160,11 +160,24 @@ func (s *Stream) deliver(ctx context.Context) {
 	switch err := s.send(ctx, &s.backlog.parcels[0], 1, true); {
 	case err == nil:
 		s.taken(s.backlog.pop().numbers)
-	case mayPass(err):
+	case s.halt != nil:
+	case mayPass(err) || s.refusesAny(ctx):
 		s.wait(err)
-	case s.halt == nil:
+	default:
 		s.fail(s.backlog.pop().numbers, err)
 	}
+}
+
+// probe sends a write that has no lines, but all that an agent must accept to take them. It is refused for a read-only token,
+// for a bad counter, and by an agent that is too old for Late.
+func (s *Stream) probe(ctx context.Context) (api.Receipt, error) {
+	return s.agent.RecordJSON(ctx, s.lines.zeros().with(api.Readings{Late: new(api.Late)}))
+}
+
+// refusesAny reports whether the agent would refuse any lines for now, as after a rollback. Those that it has just refused are then not at fault.
+func (s *Stream) refusesAny(ctx context.Context) bool {
+	_, err := s.probe(ctx)
+	return err != nil
 }
 
 func (s *Stream) taken(numbers int) {
@@ -172,7 +185,7 @@ func (s *Stream) taken(numbers int) {
 	if s.flow == waiting {
 		s.flow = catchingUp
 	}
-	if s.failing && (s.flow == catchingUp || !s.stale(s.upTo)) {
+	if s.failing && len(s.backlog.parcels) == 0 && (s.flow == catchingUp || !s.stale(s.upTo)) {
 		s.failing, s.losing = false, false
 		s.warnf("the agent is taking numbers again")
 	}
@@ -186,11 +199,10 @@ func (s *Stream) wait(cause error) {
 	}
 }
 
-// mayPass reports whether a write should be sent again. Its number keeps it from counting twice.
+// mayPass reports whether a write failed for another reason than its content, and should be sent again. Its number keeps it from counting twice.
 func mayPass(err error) bool {
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
-		code := refused.StatusCode
-		return code == http.StatusServiceUnavailable || code == http.StatusTooManyRequests || code == http.StatusConflict || code == http.StatusRequestTimeout || gotNoReply(err)
+		return refused.StatusCode != http.StatusBadRequest && refused.StatusCode != http.StatusRequestEntityTooLarge
 	}
 	return gotNoReply(err) || errors.Is(err, errSittingOut)
 }
@@ -198,7 +210,7 @@ func mayPass(err error) bool {
 // gotNoReply reports whether the agent gave none, to this command or to a proxy. It may still have taken the write.
 func gotNoReply(err error) bool {
 	if refused, ok := errors.AsType[*client.RefusedError](err); ok {
-		return refused.StatusCode == http.StatusBadGateway || refused.StatusCode == http.StatusGatewayTimeout
+		return refused.StatusCode >= http.StatusInternalServerError && refused.StatusCode != http.StatusServiceUnavailable
 	}
 	_, unreachable := errors.AsType[*client.UnreachableError](err)
 	return unreachable
@@ -298,10 +310,10 @@ func (s *Stream) offer(ctx context.Context, p *parcel, note api.Readings) error 
 	if err == nil && (p.named.ID != "" || receipt.Feeder != nil) {
 		s.confirmed(p, sent, receipt)
 	}
-	if receipt.Skipped != "" && !s.skipping {
-		s.warnf("numbers are being lost: %s", receipt.Skipped)
+	if receipt.Skipped != "" && s.leftOut == "" {
+		s.leftOut = receipt.Skipped
+		s.warnf("numbers are being lost: %s", s.leftOut)
 	}
-	s.skipping = s.skipping || receipt.Skipped != ""
 	s.custody.unsure = err == nil && receipt.Boot != s.custody.boot && len(s.custody.epochs) > 0
 	return Counted(receipt, err)
 }

@@ -91,8 +91,8 @@ type Stream struct {
 	left error
 	// missed is the latest reason why lines may have been missed.
 	missed string
-	// skipping is set once the agent has left out new series of a full metric.
-	skipping bool
+	// leftOut is what the agent said when it first left out new series of a full metric.
+	leftOut string
 	// failing is set from any warning about the agent until it takes lines again, and losing from one of loss.
 	failing, losing bool
 	// fed is set once any write has counted.
@@ -110,8 +110,7 @@ func NewStream(lines *Reader, agent Agent, warn func(text string)) *Stream {
 
 // Run follows the reader's log, or else reads a pipe, until that or ctx ends. It returns nil only if no line was skipped or lost.
 func (s *Stream) Run(ctx context.Context, pipe io.Reader) error {
-	// A read-only token, a bad counter or an agent that is too old for Late shows now, and not with the log's first line.
-	receipt, err := s.agent.RecordJSON(ctx, s.lines.zeros().with(api.Readings{Late: new(api.Late)}))
+	receipt, err := s.probe(ctx) // A fault shows now, and not with the log's first line.
 	if err != nil {
 		return err
 	}
@@ -266,6 +265,8 @@ func (s *Stream) outcome(end error) error {
 		return fmt.Errorf("%s, and then: %w", recorded, end)
 	case s.lost > 0:
 		return fmt.Errorf("%s; lost %s: %w", recorded, words.Count(s.lost, unit), s.lastFailure)
+	case s.leftOut != "":
+		return fmt.Errorf("%s, less those that the agent left out: %s", recorded, s.leftOut)
 	case s.left != nil:
 		return fmt.Errorf("%s; the rest of the log is left for the next run of this command: %w", recorded, s.left)
 	case s.missed != "":
