@@ -53,3 +53,31 @@ The first version was a quarter to a half slower. Keys and values of JSON are no
 The garbage collector's write barriers are the largest cost left, at 15%.
 
 The whole command, on two million combined lines and five alternating runs, did 701,000 to 887,000 lines a CPU second before, and 716,000 to 940,000 after. That leaves out the agent's share.
+
+## Text that a client chose
+
+nginx and HAProxy were later sent 55 odd requests each, over HTTP/1.1 and HTTP/2. The wrong guess had been that HAProxy encodes all that it captures: a cookie keeps its blanks, quotes and braces.
+The true end of the cookies is the last place where the termination state comes just before a brace or a quote, since headers and the request can hold neither.
+
+Two lines cannot be read by themselves. `CLIENT - - x [DATE]` has the user `- x`, or a further column. `[DATE] "a.b" 200` has a bad request, or a host.
+
+| Option | Verdict |
+| --- | --- |
+| Always a user, and always a request | It moves the numbers of custom formats that work today, some with no flag. |
+| Always a further column | Any client moves the numbers of the standard format. |
+| Learn it from the log's other lines | Chosen. One line with two dashes shows that there is no further column, and no client can forge that. Requests go by majority, since a client could forge one in a column that it fills. |
+
+A follower learns from the lines before its position. In a new log or a pipe, such a name in the very first line is still misread by number, and the first plain line then flags that. Names are right either way.
+
+A server's other messages are known by a list of their beginnings. Passing over every line that is no request's was rejected: one request quoted in an application's log would silence the rest.
+
+`BenchmarkLines`, in ns a line, the least and the median of 41 alternating runs on a busy virtual machine:
+
+| Format | Before | After |
+| --- | --- | --- |
+| Combined, by number | 833, 1,134 | 849, 1,160 |
+| Combined, by name | 919, 1,296 | 913, 1,225 |
+| HAProxy | 892, 1,204 | 874, 1,183 |
+| logfmt | 941, 1,347 | 980, 1,388 |
+
+The first version was 9% slower on nginx's lines and 35% on HAProxy's, by the medians. It looked for the date twice, and kept strings where offsets do.

@@ -65,6 +65,14 @@ func (o *lineOptions) reader(path string, args []string, labels map[string]strin
 			if *flag.into, err = parseMetric(&m, arg, flag.withField); err != nil {
 				return nil, fmt.Errorf("%s %.80q: %w", flag.name, arg, err)
 			}
+			if flag.name == "--distribution" && o.scale != 1 {
+				if m.Scale == nil {
+					return nil, fmt.Errorf("--scale goes with --field; give --distribution %.80s a factor of its own, such as *%v or *1", arg, o.scale)
+				}
+				if *m.Scale == 1 { // The follower keeps the name, and so the position, that it has with no factor.
+					m.Scale = nil
+				}
+			}
 			cfg.Metrics = append(cfg.Metrics, m)
 		}
 	}

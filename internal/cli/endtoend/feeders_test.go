@@ -45,7 +45,7 @@ func TestAStreamIsCountedExactly(t *testing.T) {
 			if attempt.Unstalled(began); err != nil || len(out) > 0 { // A writer that stalls does hold lines back.
 				t.Errorf("it ends with %v and %s", err, out)
 			}
-			untidy := "\ufeff1\r\n\r\n-\r\n  \"2\" \r\n1,5\r\n" + strings.Repeat("7", 200_000) + "\r\nNaN\r\n4\r8"
+			untidy := "\ufeff1\r\n\r\n-\r\n  \"2\" \r\n1,5\r\n" + strings.Repeat("7", 800_000) + "\r\nNaN\r\n4\r8"
 			a.expect(t, "record --stdin untidy", strings.NewReader(untidy), 1,
 				`line 5: "1,5" has a comma`, `line 6: it is longer`, `line 7: "NaN"`, `recorded 4 numbers and skipped 3 lines`)
 		})

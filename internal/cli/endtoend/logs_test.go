@@ -53,12 +53,13 @@ func TestBadMetricFlagsNameTheCause(t *testing.T) {
 	t.Parallel()
 	a := countedAgent(t)
 	for args, want := range map[string]string{
-		"--sum bytes":            "write NAME=FIELD",
-		"--sum b=1*x":            "not a finite number",
-		"--sum b=1 --scale 8":    "--scale goes with --field",
-		"--count-lines n[a":      "NAME[LABEL=FIELD",
-		"--sum b=1 --sum b=2":    "different names",
-		"--count-lines n[a,a=2]": "given twice",
+		"--sum bytes":                    "write NAME=FIELD",
+		"--sum b=1*x":                    "not a finite number",
+		"--sum b=1 --scale 8":            "--scale goes with --field",
+		"a --scale 8 --distribution b=1": "a factor of its own",
+		"--count-lines n[a":              "NAME[LABEL=FIELD",
+		"--sum b=1 --sum b=2":            "different names",
+		"--count-lines n[a,a=2]":         "given twice",
 	} {
 		out, err := a.command(append([]string{"record", "--stdin"}, strings.Fields(args)...)...).CombinedOutput()
 		if err == nil || !strings.Contains(string(out), want) {

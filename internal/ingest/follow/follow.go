@@ -15,6 +15,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"peerstat/internal/ingest/logline"
 )
 
 const (
@@ -26,7 +28,9 @@ const (
 	// maxFiles is the most files that are open at once.
 	maxFiles = 8
 	// MaxLine is the longest line that is sure to be in one chunk.
-	MaxLine = 64 << 10
+	MaxLine = logline.MaxLine
+	// maxNew is the largest log that is taken for a new one when it appears.
+	maxNew = 64 << 10
 )
 
 // Chunk is what a source gives at a time, at least every poll. It is valid until the next.
@@ -123,7 +127,7 @@ func Open(ctx context.Context, path string) (*Log, error) {
 // StartIfNew goes back to the first line of a log that has just been opened, if all its lines can be from after a time at which it
 // did not exist. One that is longer or older may have come with a disk that was mounted late.
 func (l *Log) StartIfNew(absent time.Time) {
-	if f := l.current(); (l.files[0] == f || l.files[0].info.Size() == 0) && f.info.Size() <= MaxLine && f.info.ModTime().After(absent.Add(-fileClock)) {
+	if f := l.current(); (l.files[0] == f || l.files[0].info.Size() == 0) && f.info.Size() <= maxNew && f.info.ModTime().After(absent.Add(-fileClock)) {
 		f.place, l.written, l.since = place{}, time.Time{}, absent
 	}
 }

@@ -55,7 +55,7 @@ func (w *writer) holds(arrived int64, text []byte, since time.Time) (sign string
 func (w *writer) judgeDates(text []byte, since time.Time) {
 	late, seen := 0, 0
 	for line := range bytes.Lines(text) {
-		if at := DateOf(line); at.After(w.heard.Add(-dateUnit)) && since.Sub(at) > dateUnit+heldUp {
+		if at, isEnd := dateOf(line); isEnd && at.After(w.heard.Add(-dateUnit)) && since.Sub(at) > dateUnit+heldUp {
 			late++
 		}
 		seen++
@@ -80,9 +80,35 @@ var zoneSpellings = strings.NewReplacer("UTC+", "+", "UTC-", "-", "GMT+", "+", "
 // shortZone matches an offset whose hours have one digit.
 var shortZone = regexp.MustCompile(`([-+])(\d(:\d\d)?)$`)
 
-// DateOf returns a line's first date, or zero. One that names no zone is in local time.
+// haproxyTimers matches what follows the date in HAProxy's lines. The last timer is how long after that date the line was written, in milliseconds.
+var haproxyTimers = regexp.MustCompile(`^\] \S+ \S+ (?:-?\d+/){2,4}\+?(\d{1,10}) `)
+
+// DateOf returns when a line was written by its first date, or zero. One that names no zone is in local time.
 func DateOf(line []byte) time.Time {
-	text := zoneSpellings.Replace(strings.ReplaceAll(string(date.Find(line)), " ", ""))
+	at, _ := dateOf(line)
+	return at
+}
+
+// dateOf also reports false for a date that is known to be of the start of something that took an unknown time.
+func dateOf(line []byte) (at time.Time, isEnd bool) {
+	span := date.FindIndex(line)
+	if span == nil {
+		return time.Time{}, false
+	}
+	text := string(line[span[0]:span[1]])
+	if at = parseDate(text); at.IsZero() || text[2] != '/' || !strings.Contains(text, ".") { // Only HAProxy writes a date so.
+		return at, true
+	}
+	timers := haproxyTimers.FindSubmatch(line[span[1]:])
+	if timers == nil {
+		return at, false
+	}
+	took, _ := time.ParseDuration(string(timers[1]) + "ms") // It has only digits.
+	return at.Add(took), true
+}
+
+func parseDate(text string) time.Time {
+	text = zoneSpellings.Replace(strings.ReplaceAll(text, " ", ""))
 	text = shortZone.ReplaceAllString(text, "${1}0$2")
 	for _, day := range []string{"02/Jan/2006:", "2006-01-02T", "2006-01-02"} {
 		for _, zone := range []string{"", "Z07:00", "Z0700", "Z07"} {

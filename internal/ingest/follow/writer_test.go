@@ -25,6 +25,9 @@ func TestSignsOfABuffer(t *testing.T) {
 		"slow requests, no silence": {{1, "1\n", ""}, {2, "1\n", ""}, {3, dated(common, 0, 0), ""}},
 		"dates of another day":      {{9, dated(common, -90000, -90000), ""}},
 		"JSON":                      {{9, dated(`{"t":"`+time.RFC3339Nano+`"}`, 2, 3), heldDates}},
+		"HAProxy's slow requests":   {{9, dated("[02/Jan/2006:15:04:05.000 -0700] web app/s1 0/0/0/7000/7000 200", 2, 2), ""}, {20, "", ""}},
+		"HAProxy's slow handshakes": {{9, dated("[02/Jan/2006:15:04:05.000 -0700] web/1: Timeout", 2, 2), ""}},
+		"HAProxy behind a buffer":   {{9, dated("[02/Jan/2006:15:04:05.000 -0700] web app/s1 0/0/+15 200", 2, 2), heldDates}},
 		"flushed every 5 s, until the buffer is turned off": {
 			{5, dated(common, 1, 2, 4), heldDates}, {5, dated(common, 5), heldDates}, {8, "", heldDates},
 			{11, dated(common, 6), heldDates}, {12, dated(common, 12), ""},

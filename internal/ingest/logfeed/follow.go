@@ -119,11 +119,16 @@ func (s *Stream) follow(ctx context.Context, path string) error {
 func (s *Stream) startOn(log *follow.Log, at *place) {
 	s.log, s.lines.decoder = log, logline.Decoder{}
 	decoder := &s.lines.decoder
-	for record, tooLong := range new(lineSplitter).lines(log.Before(lookBack)) {
-		if tooLong == nil {
-			_, _ = decoder.Decode(record, &s.lines.line) // The lines that end before this place are not wanted.
+	before := log.Before(lookBack)
+	for record, tooLong := range new(lineSplitter).lines(before) {
+		if tooLong != nil {
+			continue
+		}
+		if times, _ := decoder.Decode(record, &s.lines.line); times > 0 { // The lines that end before this place are not wanted.
+			s.lines.line.NoteFormat()
 		}
 	}
+	s.compression.resume(before)
 	if at != nil {
 		decoder.Expect(at.unfinished)
 	}

@@ -135,13 +135,14 @@ func TestTheLogsOfRealServersAgreeWithTheirClients(t *testing.T) {
 					access_log DIR/log combined; server { listen ADDRESS; location = /f { return 200 "12345"; } location / { return 404; } } }`, "exec $0 -e DIR/errors -c DIR/config"
 			if program == "haproxy" {
 				config, args = `global
-					log stdout local0
+					log stdout format short local0
 				frontend web
 					mode http
 					log global
 					option httplog
 					bind ADDRESS
-					capture request header User-Agent len 80
+					capture cookie s len 63
+					capture request header User-Agent len 2000
 					http-request return status 200 content-type text/plain string 12345 if { path /f }
 					http-request return status 404
 				`, "exec $0 -db -f DIR/config >DIR/log"
@@ -160,6 +161,7 @@ func TestTheLogsOfRealServersAgreeWithTheirClients(t *testing.T) {
 			requests := []string{
 				get("/f?a=1", "User-Agent: a (b; c) \"d\" {e} [f] status=1\r\n"), get("/f", as("Jo Example")), get("/f", as(`a [b] "c" 200 7`)),
 				get("/my file", ""), get(`/a"b`, ""), get("/"+strings.Repeat("x", 1100), ""), "\x16\x03\x01 junk\r\n\r\n",
+				get("/f", as("- bytes=900000")), get("/f", "Cookie: s=a status=1 \"b {c\r\n"), get("/f", "User-Agent: x status=1 "+strings.Repeat("u", 1100)+" {\r\n"),
 			}
 			for _, request := range requests {
 				var conn net.Conn

@@ -141,7 +141,7 @@ func (r *Reader) add(record []byte) error {
 			r.gathered = gathered
 		}
 	}
-	return fault
+	return cmp.Or(fault, r.line.Misread())
 }
 
 func (s *source) read(line *logline.Line) (err error) {
@@ -154,8 +154,11 @@ func (s *source) read(line *logline.Line) (err error) {
 	if s.isDuration && s.found && s.number < 0 {
 		err = s.takeNegative()
 	}
-	missed := errors.Is(err, logline.ErrNoKey)
-	s.keyMissed, s.keyFound = s.keyMissed || missed, s.keyFound || !missed
+	if !errors.Is(err, logline.ErrNoKey) {
+		s.keyFound = true
+	} else if !errors.Is(err, logline.ErrNotice) {
+		s.keyMissed = true
+	}
 	if s.number *= s.scale; math.IsInf(s.number, 0) {
 		s.found, err = false, errors.New("its number is too large once scaled")
 	}

@@ -19,7 +19,8 @@ import (
 )
 
 func TestEveryLineEndingGivesTheSameNumbersAndLineNumbers(t *testing.T) {
-	const lines = follow.MaxLine // together far longer than one line may be
+	t.Parallel()
+	const lines = follow.MaxLine * 3 / 4 // together far longer than one line may be
 	for _, ending := range []string{"\n", "\r\n", "\r"} {
 		text := strings.Repeat("7"+ending, lines) + ending + "seven" + ending
 		for _, input := range []io.Reader{strings.NewReader(text), iotest.OneByteReader(strings.NewReader(text))} {
@@ -35,7 +36,7 @@ func TestEveryLineEndingGivesTheSameNumbersAndLineNumbers(t *testing.T) {
 					}
 				}
 			}
-			if sevens != lines || others != "65538: seven" {
+			if sevens != lines || others != fmt.Sprint(lines+2, ": seven") {
 				t.Errorf("%q: %d numbers, and %q", ending, sevens, others)
 			}
 		}

@@ -82,7 +82,8 @@ type Stream struct {
 	doubted time.Time
 	untold  bool
 	// held is set while the writer keeps lines in a buffer.
-	held bool
+	held        bool
+	compression compression
 
 	recorded, skipped, lost, named int
 	lastNamed                      time.Time
@@ -181,6 +182,14 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 		}
 	}
 	s.held = chunk.Held != ""
+	if s.compression.note(chunk.Text); s.compression.isOn {
+		s.doubt()
+		if s.missed != compressed {
+			s.warnf("lines are being missed: %s", compressed)
+		}
+		s.missed = compressed
+		return
+	}
 	read := time.Now()
 	when := timing{minute: chunk.Since.Truncate(time.Minute).UTC()}
 	when.readLate = time.Since(chunk.Since) > parcelSpan+streamStall && !chunk.Since.After(time.Now().Truncate(time.Minute))

@@ -2,12 +2,15 @@ package logline
 
 // This file knows the access logs whose fields have no keys, and gives those names:
 //
-//	common, combined: CLIENT - USER [10/Jan/2027:04:19:19 +0000] "METHOD PATH PROTOCOL" STATUS BYTES "REFERER" "AGENT"
-//	HAProxy's HTTP:   CLIENT:PORT [10/Jan/2027:04:19:19.363] FRONTEND BACKEND/SERVER TR/Tw/Tc/Tr/Ta STATUS BYTES - - TERMINATION ... "METHOD PATH PROTOCOL"
+//	common, combined: CLIENT IDENT USER [10/Jan/2027:04:19:19 +0000] "METHOD PATH PROTOCOL" STATUS BYTES "REFERER" "AGENT"
+//	HAProxy's HTTP:   CLIENT:PORT [10/Jan/2027:04:19:19.363] FRONTEND BACKEND/SERVER TR/Tw/Tc/Tr/Ta STATUS BYTES COOKIE COOKIE TERMINATION ... {HEADERS} "METHOD PATH PROTOCOL"
 //	HAProxy's TCP:    CLIENT:PORT [10/Jan/2027:04:19:19.375] FRONTEND BACKEND/SERVER Tw/Tc/Tt BYTES TERMINATION ...
+//
+// A client chooses the user, the request, the cookies and the headers. Each is a fixed number of words, and holds no keys.
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 )
 
@@ -19,8 +22,50 @@ type access struct {
 	client, user int
 	// anchor is the index from which the columns count: that of the request, or of HAProxy's date.
 	anchor int
+	// The server may have written keys in the line's first so many bytes before, and its last so many after. Those begin at the word with the index own.
+	before, after, own int
+	// isGuess is set if words before the date have been taken for further columns, though they may be a user's name.
+	isGuess bool
 	// isCut is set if the line ends inside its request, as when syslog has no room for a long one.
 	isCut bool
+}
+
+// format is what a log's lines so far have shown of it. One line does not always tell a client's text from a further column.
+type format struct {
+	// isAccess is set once a line has had an access log's columns.
+	isAccess bool
+	// hasPlainHead is set once a line has had only two dashes between its client and its date.
+	hasPlainHead bool
+	// requests is by how many the lines with a proper request after the date outnumber those with other quoted text there.
+	requests int
+	// hasGuessed is set once a word has been picked by its number from a line whose head was a guess.
+	hasGuessed bool
+}
+
+var errGuessed = errors.New("it shows that a user's name in the log's first lines was taken for further columns; give fields by name")
+
+// Misread returns a fault, once, if the line shows that earlier ones were read wrongly.
+func (l *Line) Misread() error {
+	if l.format.hasGuessed && l.format.hasPlainHead {
+		l.format.hasGuessed = false
+		return errGuessed
+	}
+	return nil
+}
+
+// NoteFormat learns from a line that is not wanted how to read the log's later ones.
+func (l *Line) NoteFormat() { l.isAccess() }
+
+// isAccess reports whether the line is an access log's.
+func (l *Line) isAccess() bool {
+	if len(l.words) == 0 {
+		date := accessDate(l.message)
+		if date < 0 {
+			return false
+		}
+		l.splitAt(date)
+	}
+	return l.access.columns != nil
 }
 
 var errCut = errors.New("it ends inside its request")
@@ -43,30 +88,58 @@ var (
 	}
 )
 
-// anyDate is as long as both formats' dates, up to the zone or the fraction.
-const anyDate = "[10/Jan/2027:04:19:19"
+const (
+	// anyDate is as long as both formats' dates, up to the zone or the fraction.
+	anyDate = "[10/Jan/2027:04:19:19"
+	// commonDate is as long as the common format's.
+	commonDate = anyDate + " +0000]"
+)
 
-// accessDate returns the index of the date in brackets that these logs have, or -1. A user's name has no colon, so it cannot hold one.
+// accessDate returns the index of the date in brackets that these logs have, or -1.
 func accessDate(message string) int {
 	for i := 0; !strings.HasPrefix(message, "{"); i++ {
 		next := strings.IndexByte(message[i:], '[')
 		if next < 0 {
 			break
 		}
-		if i += next; i > 0 && message[i-1] == ' ' && isAccessDate(message[i:]) {
+		if i += next; i == 0 || message[i-1] != ' ' || !isAccessDate(message[i:]) {
+			continue
+		}
+		if endsInQuotes(message[:i]) || (message[0] == '[' || message[4] == '/') && notice.MatchString(message) {
+			break // It is a value or an error message that quotes a client.
+		}
+		if strings.HasPrefix(message[min(i+len(commonDate), len(message)):], ` "`) || !strings.Contains(message[:i], " - ") {
 			return i
 		}
+		// A user's name may hold a date, but no bare quote. So the server's is the one just before the request.
+		if last := i + strings.Index(message[i:], ` "`) - len(commonDate); last > i && isAccessDate(message[last:]) && message[last-1] == ' ' {
+			return last
+		}
+		return i
 	}
 	return -1
+}
+
+// endsInQuotes reports whether a text opens a quote that it does not close.
+func endsInQuotes(text string) (isOpen bool) {
+	for i := strings.IndexByte(text, '"'); i >= 0 && i < len(text); i++ {
+		switch {
+		case text[i] == '"' && (isOpen || i == 0 || text[i-1] != '\\'):
+			isOpen = !isOpen
+		case text[i] == '\\' && isOpen:
+			i++
+		}
+	}
+	return isOpen
 }
 
 func isAccessDate(text string) bool {
 	return len(text) > len(anyDate) && text[3] == '/' && text[7] == '/' && text[12] == ':' && text[15] == ':' && text[18] == ':'
 }
 
-// splitAccess appends the message's words if it has an access log's date.
-func (l *Line) splitAccess() bool {
-	switch date := accessDate(l.message); {
+// splitAccess appends the message's words if it has an access log's date at an index.
+func (l *Line) splitAccess(date int) bool {
+	switch {
 	case date < 0:
 		return false
 	case l.message[date+len(anyDate)] == '.':
@@ -76,114 +149,33 @@ func (l *Line) splitAccess() bool {
 	default:
 		return false
 	}
+	l.format.isAccess = l.format.isAccess || l.access.columns != nil
 	return true
-}
-
-// splitCommon takes a message in two parts, of which the second begins with the date.
-func (l *Line) splitCommon(head, tail string) {
-	client, user := l.splitCommonHead(head)
-	const zoneEnd = len(anyDate + " +0000]")
-	rest, end := "", -1
-	if len(tail) > zoneEnd && strings.HasPrefix(tail[zoneEnd-1:], `] "`) {
-		rest = tail[zoneEnd+1:]
-		end = closingQuote(rest)
-	}
-	after := rest[end+1:]
-	hasStatus := end >= 0 && fits(after, " 000") && (len(after) == len(" 000") || after[len(" 000")] == ' ')
-	if !hasStatus || !isRequestColumn(rest[1:end], after, user > 0) {
-		if l.addWords(tail); l.request >= 0 || user > 0 && rest != "" && end < 0 {
-			l.access = access{columns: requestColumns, client: client, user: user, anchor: l.request, isCut: l.request < 0}
-		}
-		return
-	}
-	l.words = append(l.words, tail[:len(anyDate)], tail[len(anyDate)+1:zoneEnd])
-	l.addRequest(rest[1:end])
-	l.addWords(after)
-	if l.access = (access{columns: commonColumns, client: client, user: user, anchor: l.request}); user == 0 {
-		l.access.columns = requestColumns
-	}
-}
-
-// isRequestColumn reports whether the quoted text between a date and a status is the request. A client may send anything for one,
-// but another format may have a host or a path there. So what is no proper request must have been refused, or be among the standard columns.
-func isRequestColumn(text, after string, hasUser bool) bool {
-	status, more, _ := strings.Cut(after[1:], " ")
-	_, more, _ = strings.Cut(more, " ") // past the bytes
-	switch hasSpace := strings.Contains(text, " "); {
-	case hasUser && isRequest(text):
-		return true
-	case !hasSpace && strings.ContainsAny(text, "./") && !strings.Contains(text, `\`):
-		// It is a host or a path, unless the server has refused it before any header, as it does a scanner's SSH-2.0-Go.
-		return hasUser && status == "400" && (more == "" || strings.HasPrefix(more, `"-" "-"`))
-	case status == "400" || status == "408":
-		return true
-	default:
-		return hasUser && (more == "" || more[0] == '"') && (hasSpace || status >= "400")
-	}
-}
-
-// splitCommonHead appends the words before the date, and returns the indexes of the client and the user, or zeros.
-// Servers put neither in quotes, though a user's name may have spaces, and the client may be a list from X-Forwarded-For.
-func (l *Line) splitCommonHead(head string) (client, user int) {
-	clients, name, found := strings.Cut(head, " - ")
-	if !found || clients == "" {
-		l.addWords(head)
-		return 0, 0
-	}
-	last := strings.LastIndexByte(clients, ' ')
-	for last > 0 && clients[last-1] == ',' {
-		last = strings.LastIndexByte(clients[:last], ' ')
-	}
-	l.addWords(clients[:last+1]) // such as a virtual host
-	client, more := len(l.words), ""
-	if strings.HasPrefix(name, "- ") { // The format has further columns here.
-		name, more = "-", name[1:]
-	}
-	l.words = append(l.words, clients[last+1:], "-", name)
-	l.addWords(more)
-	return client, client + 2
-}
-
-// splitHAProxy takes a message in two parts, of which the second begins with the date.
-func (l *Line) splitHAProxy(head, tail string) {
-	l.addWords(head)
-	anchor, before := len(l.words), tail
-	if quote := strings.IndexByte(tail, '"'); quote > 0 && tail[quote-1] == ' ' { // HAProxy encodes quotes in all that it captures.
-		before = tail[:quote-1]
-	}
-	l.addWords(before)
-	var columns map[string]column
-	if w := l.words[anchor:]; anchor > 0 && len(w) > 5 && strings.Count(w[2], "/") == 1 && fits(strings.TrimPrefix(w[3], "-"), "0") {
-		switch timers := strings.Count(w[3], "/") + 1; {
-		case timers == 5 && len(w) > 10:
-			columns = httpColumns
-		case timers == 3:
-			columns = tcpColumns
-		}
-	}
-	rest := tail[len(before):]
-	if columns != nil && rest != "" {
-		var request string
-		request, rest, _ = strings.Cut(rest[len(` "`):], `"`) // A long line is cut short, and so lacks the quote.
-		l.addRequest(request)
-	}
-	l.addWords(rest)
-	l.access = access{columns: columns, client: anchor - 1, anchor: anchor}
 }
 
 // named returns the field of an access log that has a name, unless the line has that key.
 func (l *Line) named(name string) (text string, found bool, err error) {
-	if len(l.words) == 0 && accessDate(l.message) < 0 {
+	switch {
+	case !l.isAccess():
 		return "", false, nil
-	}
-	switch l.split(); {
 	case l.access.isCut:
 		return "", false, errCut
-	case l.access.columns == nil || l.hasKeyedWord(name):
+	case l.hasKeyedWord(name):
 		return "", false, nil
 	}
 	text, found = l.column(name)
 	return text, found, nil
+}
+
+// lacksColumn returns a fault if the line is a request's in the common format, which should have had a field that was not found.
+func (l *Line) lacksColumn(name string) error {
+	if name != "status" && name != "bytes" || len(l.words) == 0 || l.access.user == 0 && (!l.format.hasPlainHead || l.access.columns == nil) {
+		return nil
+	}
+	if _, isHAProxy := l.access.columns["frontend"]; isHAProxy {
+		return nil
+	}
+	return fmt.Errorf("it has no %s where the common format has it; give that field by its word's number", name)
 }
 
 func (l *Line) column(name string) (text string, found bool) {
@@ -216,13 +208,11 @@ func (l *Line) column(name string) (text string, found bool) {
 	return "", false
 }
 
-// hasKeyedWord reports whether a word that the server has put in the line begins with a key.
+// hasKeyedWord reports whether a word that the server has added to the format begins with a key.
 func (l *Line) hasKeyedWord(key string) bool {
-	for i, word := range l.words {
-		if len(word) > len(key) && word[len(key)] == '=' && word[:len(key)] == key {
-			if isFromClient := i > 0 && (i == l.access.user || i == l.request+1); !isFromClient {
-				return true
-			}
+	for i := l.access.own; i < len(l.words); i++ {
+		if word := l.words[i]; len(word) > len(key) && word[len(key)] == '=' && word[:len(key)] == key && i != l.request+1 {
+			return true
 		}
 	}
 	return false

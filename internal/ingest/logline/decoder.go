@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// MaxLine is the most that a line's parts may add up to.
-	MaxLine = 64 << 10
+	// MaxLine is the most that a line's parts may add up to. nginx takes 32 KiB of headers, and logs four bytes for each that it escapes.
+	MaxLine = 256 << 10
 	// dockerPart is the size of the parts into which Docker cuts a line. A shorter one with no line end is a container's last output.
 	dockerPart = 16 << 10
 )
@@ -35,7 +35,7 @@ type Decoder struct {
 		// fault is set once the line cannot be made whole.
 		fault error
 	}
-	// last and lastMessage are the latest line with a header, which syslog may say was repeated.
+	// last and lastMessage are the latest line that may have a header, which syslog may say was repeated.
 	last, lastMessage string
 	unquoted          []byte
 	// block holds the text of many lines, which saves an allocation for each.
@@ -88,8 +88,11 @@ func (d *Decoder) Decode(record []byte, l *Line) (times uint64, err error) {
 		if times, text, message, err = d.fromSyslog(text, message[header:]); times == 0 {
 			return 0, err
 		}
+	} else if message[0] == '<' { // HAProxy's short format and systemd's have only a priority, with no blank after it.
+		message = withoutPriority(message)
+		text = text[:len(text)-len(body)] + message
 	}
-	if len(message) < len(text) {
+	if len(message) < len(text) || mayBeSyslog(text) {
 		d.last, d.lastMessage = text, message
 	}
 	if l.reset(text, message); isWrapped {
@@ -213,8 +216,10 @@ func withoutColours(text []byte, start string) []byte {
 	plain = append(make([]byte, 0, len(text)), plain...)
 	for found {
 		var piece []byte
-		rest = bytes.TrimLeft(rest, "0123456789;:?")
-		piece, rest, found = bytes.Cut(rest[min(1, len(rest)):], []byte(start))
+		if rest = bytes.TrimLeft(rest, "0123456789;:?"); len(rest) > 0 && fits(string(rest[:1]), "a") { // A quote or a blank is the line's own.
+			rest = rest[1:]
+		}
+		piece, rest, found = bytes.Cut(rest, []byte(start))
 		plain = append(plain, piece...)
 	}
 	return plain

@@ -35,7 +35,7 @@ func TestRecordsGiveTheLinesThatAProgramWrote(t *testing.T) {
 		"an empty last part":  {[]string{cri + "P n=1", cri + "F ", cri + "P n=2", cri + "F", cri + "F "}, "1x1 1x2"},
 		"JSON in parts":       {[]string{cri + `P {"a":"b`, cri + `F c","n":1}`}, "1x1"},
 		"two streams":         {[]string{cri + "P n=1", stderr + "P n=2", stderr + "F 2", cri + "F 1"}, "1x22 1x11"},
-		"too many parts":      {[]string{cri + "P " + full + full + full, cri + "P " + full + full, cri + "F n=1", cri + "F n=2"}, "it is longer than 64 KiB 1x2"},
+		"too many parts":      {[]string{cri + "P " + strings.Repeat(full, MaxLine/dockerPart-1), cri + "P " + full + full, cri + "F n=1", cri + "F n=2"}, ErrLongLine.Error() + " 1x2"},
 		"Docker's parts":      {[]string{docker("stdout", full), docker("stderr", "n=5\n"), docker("stdout", "2\r\n"), docker("stdout", full+"\n")}, "1x5 1x12 1x1"},
 		"Docker's last words": {[]string{docker("stdout", `{"n":1}`), docker("stdout", "\n")}, "1x1"},
 		"an application's":    {[]string{`{"log":"done","stream":"stdout","n":1}`, `{"log":{"level":"info"},"n":2}`, `{"log":"a","stream":"video","n":3}`}, "1x1 1x2 1x3"},

@@ -5,6 +5,7 @@
 package logline
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -60,8 +61,12 @@ type Line struct {
 	// request is the index of the first of an HTTP request's three words, or -1.
 	request int
 	access  access
-	pairs   []pair
-	json    jsonReader
+	// format outlasts the line, so a Line serves one log.
+	format format
+	// notice is set for a server's message, once isSorted is.
+	notice, isSorted bool
+	pairs            []pair
+	json             jsonReader
 	// unread is why an object after the line's words is not among its pairs.
 	unread error
 	// unsure are the parts of the line in which quotes leave it unclear which words are keys.
@@ -70,6 +75,7 @@ type Line struct {
 
 func (l *Line) reset(text, message string) {
 	l.text, l.message, l.stream, l.wrapper, l.words, l.pairs = text, message, "", "", l.words[:0], l.pairs[:0]
+	l.isSorted = false
 }
 
 // Label is Text, but empty for an absent key.
@@ -90,11 +96,13 @@ func (l *Line) Text(f *Field) (string, error) {
 	if strings.HasPrefix(text, "/") {
 		text, _, _ = strings.Cut(text, "?")
 	}
-	return text, err
+	return text, l.excuse(err)
 }
 
 func (l *Line) get(f *Field) (string, error) {
 	switch {
+	case l.format.isAccess && l.isNotice() && f.meansColumn():
+		return "", ErrNotice
 	case f.key != "":
 		return l.byKey(f.key)
 	case f.word == 0 && strings.ContainsFunc(l.message, isBlank):
@@ -138,6 +146,9 @@ func (l *Line) byKey(key string) (string, error) {
 			return text, nil
 		}
 	}
+	if errors.Is(err, ErrNoKey) {
+		err = cmp.Or(l.lacksColumn(key), err)
+	}
 	return text, err
 }
 
@@ -159,6 +170,7 @@ func partOf(word string, n int) (part string, found bool) {
 
 func (l *Line) index(f *Field) (int, error) {
 	l.split()
+	l.format.hasGuessed = l.format.hasGuessed || l.access.isGuess && f.word >= l.access.user+1
 	i := position(f.word, len(l.words))
 	if i < 0 {
 		return 0, fmt.Errorf("it has too few words for the field %s, only %d", f, len(l.words))

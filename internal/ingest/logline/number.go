@@ -19,6 +19,11 @@ var (
 // Number returns a field as a number. It finds none, and no fault, where the log says that there is none:
 // an empty field, a dash, or HAProxy's -1. If unit is not zero, a duration such as 1.5s is given in that unit.
 func (l *Line) Number(f *Field, unit time.Duration) (v float64, found bool, err error) {
+	v, found, err = l.number(f, unit)
+	return v, found, l.excuse(err)
+}
+
+func (l *Line) number(f *Field, unit time.Duration) (v float64, found bool, err error) {
 	text, err := l.get(f)
 	if err == nil && f.word != 0 && f.part == 0 {
 		err = l.checkNeighbours(f)
@@ -71,7 +76,7 @@ func (l *Line) checkNeighbours(f *Field) error {
 	}
 	for last := max(i, 1); last < min(i+2, len(l.words)); last++ {
 		// Without the zero, "200 512" is a status and a size.
-		if high, low := l.words[last-1], l.words[last]; len(low) >= 3 && low[0] == '0' && isDigits(low[:3]) && (len(low) == 3 || low[3] == '.') && len(high) <= 3 && isDigits(high) {
+		if high, low := l.words[last-1], l.words[last]; len(low) >= 3 && low[0] == '0' && isDigits(low[:3]) && (len(low) == 3 || low[3] == '.') && high != "" && len(high) <= 3 && isDigits(high) {
 			return fmt.Errorf("%q looks like one number with its digits in groups; write it without the space", high+" "+low)
 		}
 	}

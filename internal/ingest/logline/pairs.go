@@ -41,19 +41,26 @@ func (l *Line) value(key string) (string, error) {
 
 func (l *Line) readPairs() error {
 	l.unread, l.unsure = nil, l.unsure[:0]
+	before, text := "", l.text
+	if len(l.words) > 0 && l.access.columns != nil {
+		before, text = text[:l.access.before], text[len(text)-l.access.after:]
+	}
 	// Syslog and container runtimes put a header, with no keys, before the object.
-	header, _, _ := strings.Cut(l.text, "{")
-	if rest := l.text[len(header):]; opensObject(rest) && !strings.Contains(header, "=") {
+	header, _, _ := strings.Cut(text, "{")
+	if rest := text[len(header):]; opensObject(rest) && !strings.Contains(header, "=") && !endsInQuotes(header) {
 		return l.readObject(rest)
 	}
 	// A message before an object may hold anything, as in zap's console format. The line's own keys come last, and so win.
-	for i := max(len(header), 1); i < len(l.text); i++ {
-		if l.text[i] == '{' && isBlank(rune(l.text[i-1])) && opensObject(l.text[i:]) {
-			l.unread = l.readObject(l.text[i:])
+	for i := max(len(header), 1); i < len(text); i++ {
+		if text[i] == '{' && isBlank(rune(text[i-1])) && opensObject(text[i:]) {
+			if l.unread = l.readObject(text[i:]); endsInQuotes(text[:i]) { // A value may end in a brace.
+				l.unread = nil
+			}
 			break
 		}
 	}
-	l.pairs, l.unsure = logfmtPairs(l.pairs, l.unsure, l.text)
+	l.pairs, l.unsure = logfmtPairs(l.pairs, l.unsure, before)
+	l.pairs, l.unsure = logfmtPairs(l.pairs, l.unsure, text)
 	return nil
 }
 

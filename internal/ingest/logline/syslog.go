@@ -22,15 +22,13 @@ var (
 // syslogHeader returns the length of a line's syslog header, with the blanks after it, or zero. These are its forms:
 //
 //	Jan 10 04:19:19 HOST TAG:                    with or without <PRI> and the host, and with either form of the date
+//	Jan 10 04:19:19 HOST TAG[PID]                as rsyslog writes a message that came in the next form
 //	<PRI>1 2027-01-10T04:19:19Z HOST APP PID ID [DATA]
 func syslogHeader(text string) int {
-	if len(text) < len("Jan 10 04:19:19") || text[0] != '<' && text[3] != ' ' && text[4] != '-' {
+	if !mayBeSyslog(text) {
 		return 0
 	}
-	rest := text
-	if end := strings.IndexByte(text[:len("<191>")], '>'); end > 0 && fits(text, "<0") {
-		rest = text[end+1:]
-	}
+	rest := withoutPriority(text)
 	switch {
 	case len(rest) < len(text) && fits(rest, "1 "):
 		for range 6 {
@@ -48,12 +46,33 @@ func syslogHeader(text string) int {
 		return 0
 	}
 	for range 2 {
-		word, _, _ := strings.Cut(rest, " ")
-		if rest = afterWord(rest); strings.HasSuffix(word, ":") && !strings.ContainsAny(word, `{"=`) || strings.HasPrefix(rest, lastRepeated) {
+		word := firstWord(rest)
+		if strings.ContainsAny(word, `{"=`) {
+			break
+		}
+		if rest = afterWord(rest); strings.HasSuffix(word, ":") || endsInPID(word) || strings.HasPrefix(rest, lastRepeated) || strings.HasPrefix(rest, repeated) {
 			return len(text) - len(rest)
 		}
 	}
 	return 0
+}
+
+func mayBeSyslog(text string) bool {
+	return len(text) >= len("Jan 10 04:19:19") && (text[0] == '<' || text[3] == ' ' || text[4] == '-')
+}
+
+func endsInPID(tag string) bool {
+	name, pid, _ := strings.Cut(tag, "[")
+	pid, isClosed := strings.CutSuffix(pid, "]")
+	return name != "" && pid != "" && isClosed && isDigits(pid)
+}
+
+// withoutPriority takes off the <PRI> that a text may begin with.
+func withoutPriority(text string) string {
+	if end := strings.IndexByte(text[:min(len(text), len("<191>"))], '>'); fits(text, "<0") && end > 0 && isDigits(text[1:end]) {
+		return text[end+1:]
+	}
+	return text
 }
 
 func afterWord(text string) string {
@@ -61,12 +80,12 @@ func afterWord(text string) string {
 	return strings.TrimLeft(rest, " ")
 }
 
-const lastRepeated = "last message repeated "
+const repeated, lastRepeated = "message repeated ", "last message repeated "
 
 // repeats reads a message by which syslog stands for several equal ones. It returns how many, or zero for any other message.
 // The original is empty if it is the line before.
 func repeats(message string) (times uint64, original string, err error) {
-	rest, hasOriginal := strings.CutPrefix(message, "message repeated ")
+	rest, hasOriginal := strings.CutPrefix(message, repeated)
 	if !hasOriginal {
 		var found bool
 		if rest, found = strings.CutPrefix(message, lastRepeated); !found {

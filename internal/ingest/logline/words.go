@@ -7,12 +7,16 @@ import "strings"
 
 // split fills in the line's words, once.
 func (l *Line) split() {
-	if len(l.words) > 0 {
-		return
+	if len(l.words) == 0 {
+		l.splitAt(accessDate(l.message))
 	}
+}
+
+// splitAt is split for a line whose accessDate is known.
+func (l *Line) splitAt(date int) {
 	l.request, l.access = -1, access{}
 	l.addWords(l.text[:len(l.text)-len(l.message)])
-	if !l.splitAccess() {
+	if !l.splitAccess(date) {
 		l.addWords(l.message)
 	}
 }
@@ -126,8 +130,7 @@ func fits(text, shape string) bool {
 
 // isRequest reports whether a text is an HTTP request's first line, or the dashes that Envoy logs in its place.
 func isRequest(text string) bool {
-	method, _, _ := strings.Cut(text, " ")
-	return text == "- - -" || isMethod(method) && strings.HasPrefix(text[strings.LastIndexByte(text, ' ')+1:], "HTTP/")
+	return text == "- - -" || isMethod(firstWord(text)) && strings.HasPrefix(text[strings.LastIndexByte(text, ' ')+1:], "HTTP/")
 }
 
 func isMethod(text string) bool {
@@ -151,6 +154,21 @@ func (l *Line) addRequest(request string) {
 		target, protocol = target[:i], target[i+1:]
 	}
 	l.request, l.words = len(l.words), append(l.words, method, strings.Trim(target, " "), protocol)
+}
+
+// cutBlank is strings.Cut at a space, and quicker for a short word.
+func cutBlank(text string) (word, rest string) {
+	for i := range len(text) {
+		if text[i] == ' ' {
+			return text[:i], text[i+1:]
+		}
+	}
+	return text, ""
+}
+
+func firstWord(text string) string {
+	word, _ := cutBlank(text)
+	return word
 }
 
 func isBlank(r rune) bool { return r == ' ' || r == '\t' }
