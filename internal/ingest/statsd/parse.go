@@ -3,6 +3,7 @@ package statsd
 import (
 	"bytes"
 	"math"
+	"net/netip"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -57,11 +58,73 @@ func parse(text []byte) (l line, refused *refusal) {
 		}
 	}
 	l.values = head[len(l.name)+1:]
-	// No client packs a set's members, which may have colons, as IPv6 addresses do.
-	if l.kind != summary.Set && bytes.IndexByte(l.values, ':') >= 0 && !l.splitAmongColons(head, string(typ) == "ms") {
+	switch {
+	case bytes.IndexByte(l.values, ':') < 0:
+	case l.kind == summary.Set:
+		if !l.splitMember(head) {
+			return l, tagOrValue
+		}
+	case endsInTag(head):
+		if !l.splitAfterTag(head) {
+			return l, tagOrValue
+		}
+	case !l.splitAmongColons(head, string(typ) == "ms"):
 		return l, portOrValue
 	}
 	return l, refused
+}
+
+// tagsIn returns where a name's tags begin, or -1, and whether they are in brackets.
+func tagsIn(text []byte) (start int, isClosed bool) {
+	start = bytes.LastIndexAny(text[:max(bytes.IndexByte(text, '='), 0)], tagMarks)
+	return start, start >= 0 && text[start] == '[' && bytes.LastIndexByte(text, ']') > start
+}
+
+// endsInTag reports whether a line's name ends in a tag's value, or in anything else after an equals sign.
+func endsInTag(head []byte) bool {
+	_, isClosed := tagsIn(head)
+	return !isClosed && bytes.IndexByte(head, '=') >= 0
+}
+
+// splitMember finds where a set's name ends, or reports false if that is in doubt. A member may have colons, as an IPv6 address does, and so may a tag.
+func (l *line) splitMember(head []byte) bool {
+	last := bytes.LastIndexByte(head, ':')
+	start, isClosed := tagsIn(head[:last])
+	switch {
+	case start < 0 || start > len(l.name) && l.tags != nil: // Its tags, if any, are elsewhere.
+		return true
+	case isClosed && start < len(l.name):
+		end := start + bytes.IndexByte(head[start:], ']')
+		end += bytes.IndexByte(head[end:], ':')
+		l.name, l.values = head[:end], head[end+1:]
+		return true
+	}
+	return isAddress(l.values)
+}
+
+// splitAfterTag takes a line's last number for its only value. It reports false if the last tag then ends in a number that may be a value too.
+// A port is not taken for one, nor is the end of an IPv6 address.
+func (l *line) splitAfterTag(head []byte) bool {
+	last := bytes.LastIndexByte(head, ':')
+	l.name, l.values = head[:last], head[last+1:]
+	value := l.name[bytes.LastIndexByte(l.name, '=')+1:]
+	colon := bytes.LastIndexByte(value, ':')
+	if _, isNumber := number(value[colon+1:]); colon < 0 || !isNumber {
+		return true
+	}
+	host := value[:colon]
+	_, followsNumber := number(host[bytes.LastIndexByte(host, ':')+1:])
+	return isPort(value[colon+1:]) && (!followsNumber || bytes.IndexByte(host, ':') < 0) || isAddress(value)
+}
+
+func isAddress(text []byte) bool {
+	_, err := netip.ParseAddr(string(text))
+	return err == nil
+}
+
+func isPort(text []byte) bool {
+	port, err := strconv.ParseUint(string(text), 10, 16)
+	return err == nil && (port >= 1024 || port == 80 || port == 443)
 }
 
 func kindOf(typ []byte) (kind summary.Kind, known bool) {
@@ -106,11 +169,11 @@ func (l *line) readField(field []byte) *refusal {
 }
 
 // splitAmongColons finds where the name ends, or reports false if that is in doubt. Clients do not escape a colon
-// in a name or a tag. DogStatsD's may pack several values into a line, and they write no tags in the name.
+// in a name or a tag. DogStatsD's may pack several values into a line.
 func (l *line) splitAmongColons(head []byte, timing bool) bool {
 	last := bytes.LastIndexByte(head, ':')
 	end := last
-	for bytes.IndexByte(head, '=') < 0 {
+	for {
 		before := bytes.LastIndexByte(head[:end], ':')
 		if _, isNumber := number(head[before+1 : end]); before < 0 || !isNumber {
 			break
@@ -122,8 +185,8 @@ func (l *line) splitAmongColons(head []byte, timing bool) bool {
 		return true
 	}
 	// Only the first of two values can end a name, and only a whole number.
-	first, err := strconv.ParseUint(string(head[end+1:last]), 10, 64)
-	isPort := err == nil && (first >= 1024 && first <= math.MaxUint16 || first == 80 || first == 443)
+	_, err := strconv.ParseUint(string(head[end+1:last]), 10, 64)
+	isPort := isPort(head[end+1 : last])
 	switch {
 	case l.kind == summary.Distribution:
 		l.mayEndName = isPort

@@ -15,6 +15,7 @@ type refusal struct{ reason, advice string }
 
 var (
 	malformed       = &refusal{"statsd_malformed", "a line must be NAME:VALUE|TYPE, then optionally |@RATE and |#TAGS"}
+	tagOrValue      = &refusal{"statsd_ambiguous_colon", "a colon may be part of a tag in the name, or of the value; put the tags after |#, or send one value a line"}
 	portOrValue     = &refusal{"statsd_ambiguous_colon", "the number between the colons may end the name or be a value; use _ in a name, or send one value a line"}
 	unsupported     = &refusal{"statsd_unsupported_type", "only the types g, c, ms, h, d and s are taken"}
 	badValue        = &refusal{"statsd_bad_value", "a value must be a finite number, and a counter's below 2^63"}

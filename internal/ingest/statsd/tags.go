@@ -7,12 +7,15 @@ import (
 	"peerstat/internal/ingest/relabel"
 )
 
+// tagMarks begin the tags in a name.
+const tagMarks = ",;#["
+
 // splitName takes the tags out of a name, and appends them. They are written name,k=v,k=v (InfluxDB),
 // name;k=v;k=v (Graphite), name#k=v,k=v (Librato) or na[k=v,k=v]me (SignalFx). Without
 // an equals sign these marks are part of the name, as in Users#index.
 func splitName(text string, tags []summary.Label) (string, []summary.Label) {
 	equals := strings.IndexByte(text, '=')
-	mark := strings.LastIndexAny(text[:max(equals, 0)], ",;#[")
+	mark := strings.LastIndexAny(text[:max(equals, 0)], tagMarks)
 	if mark < 0 {
 		return relabel.Name(text), tags
 	}
