@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"iter"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +22,8 @@ func (c *Client) NewView(ctx context.Context, q Query) *View {
 	v.newest.Store(noAnswer("the agent has not been asked yet"))
 	go func() {
 		for {
-			v.newest.Store(noAnswer(v.follow(ctx, c, q).Error()))
+			ended := v.follow(func() (api.Answer, error) { return c.Answer(ctx, q) }, c.Watch(ctx, q))
+			v.newest.Store(noAnswer(ended.Error()))
 			select {
 			case <-ctx.Done():
 				return
@@ -36,26 +39,71 @@ func (c *Client) NewView(ctx context.Context, q Query) *View {
 func (v *View) Load() *api.Answer { return v.newest.Load() }
 
 // follow keeps the view up to date, and returns why it no longer can.
-func (v *View) follow(ctx context.Context, c *Client, q Query) error {
-	newest, err := c.Answer(ctx, q) // A stream starts with the next answer.
-	if err != nil {
+func (v *View) follow(ask func() (api.Answer, error), watch iter.Seq2[api.Answer, error]) (err error) {
+	var clock agentClock
+	var newest api.Answer
+	askAnew := func() (err error) {
+		asked := time.Now()
+		if newest, err = ask(); err == nil {
+			clock = agentClock{asked, sentAt(newest)}
+			v.show(newest, clock.delayOf(newest))
+		}
 		return err
 	}
-	v.show(newest)
-	for a, ended := range c.Watch(ctx, q) {
-		if err = ended; err == nil && a.Epoch >= newest.Epoch {
+	if err := askAnew(); err != nil { // A stream starts with the next answer.
+		return err
+	}
+	for a, ended := range watch {
+		switch err = ended; {
+		case err != nil || a.Epoch < newest.Epoch:
+		case sentAt(a) > 0 && math.Abs(clock.now()-sentAt(a)) > a.EpochSeconds: // It has waited, as through a pause, or the clock is unknown or has been set.
+			if err := askAnew(); err != nil {
+				return err
+			}
+		default:
 			newest = a
-			v.show(a)
+			v.show(a, clock.delayOf(a))
 		}
 	}
 	return err
 }
 
-func (v *View) show(a api.Answer) {
-	v.newest.Store(&a)
-	if a.Status != api.NotConverged {
-		fresh := time.Duration((freshEpochs*a.EpochSeconds - a.AgeSeconds) * float64(time.Second))
-		time.AfterFunc(fresh, func() { v.newest.CompareAndSwap(&a, noAnswer("the agent has given no recent answer")) })
+// agentClock tells the time by the agent's clock, which may differ from this host's. That read no more than read, in Unix seconds, at asked.
+type agentClock struct {
+	asked time.Time
+	read  float64
+}
+
+func (c agentClock) now() float64 { return c.read + time.Since(c.asked).Seconds() }
+
+// sentAt returns what the agent's clock read when it sent an answer, or zero if that does not say.
+func sentAt(a api.Answer) float64 {
+	if a.AgeSeconds == 0 {
+		return 0
+	}
+	return float64(a.Epoch+1)*a.EpochSeconds + a.AgeSeconds
+}
+
+// delayOf returns the most seconds that may have passed since the agent sent an answer.
+func (c agentClock) delayOf(a api.Answer) float64 {
+	if sentAt(a) == 0 {
+		return 0
+	}
+	return max(c.now()-sentAt(a), 0)
+}
+
+// show stores an answer that was sent so many seconds ago, for as long as it is fresh.
+func (v *View) show(a api.Answer, delay float64) {
+	a.AgeSeconds += delay
+	const stale = "the agent has given no recent answer"
+	switch fresh := time.Duration((freshEpochs*a.EpochSeconds - a.AgeSeconds) * float64(time.Second)); {
+	case a.Status == api.NotConverged:
+		v.newest.Store(&a)
+	case fresh <= 0:
+		v.newest.Store(noAnswer(stale))
+	default:
+		v.newest.Store(&a)
+		time.AfterFunc(fresh, func() { v.newest.CompareAndSwap(&a, noAnswer(stale)) })
 	}
 }
 
