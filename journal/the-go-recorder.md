@@ -8,7 +8,7 @@ Adding up brings three risks that a single write does not have: a reading can la
 ## Choices
 
 **When to send.** A fixed period smears up to that period into the next epoch, and not by the same amount each time. Four flushes a second would keep that small, but cost the agent four writes a second for each series.
-So there is one a second, and one 250 ms before the close. The shift is then the same in every epoch. The epoch's length comes from a receipt, so the write token is enough.
+So there is one a second, and one 250 ms before the close. The shift is then the same in every epoch. Three small batches have since [cut it to about 6 ms](bugs/readings-that-slipped-into-the-next-minute.md). The epoch's length comes from a receipt, so the write token is enough.
 
 **Late readings** are sent with their date, under the same number as the attempt that named the epoch. The agent looks at the number before the epoch, so at most one of the two counts.
 Pouring a backlog into the open epoch, as a log's follower does for two minutes, would show a burst that never was.

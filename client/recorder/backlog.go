@@ -16,6 +16,17 @@ type backlog struct {
 	mu      sync.Mutex
 	batches []*batch
 	bytes   int
+	// seen has the metrics of all batches so far, and newcomers those that takeNewcomers has not returned yet.
+	seen      map[*metric]bool
+	newcomers []*metric
+}
+
+// takeNewcomers returns the metrics that have first been in a batch since the last call.
+func (q *backlog) takeNewcomers() (metrics []*metric) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	metrics, q.newcomers = q.newcomers, nil
+	return metrics
 }
 
 // push adds a batch. If the backlog is full it keeps only which metrics are short, and returns false.
@@ -23,6 +34,11 @@ func (q *backlog) push(b *batch) (whole bool) {
 	defer signal(q.grown)
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	for _, r := range b.requests {
+		if !q.seen[r.metric] {
+			q.seen[r.metric], q.newcomers = true, append(q.newcomers, r.metric)
+		}
+	}
 	if whole = q.bytes < q.limit || b.bytes == 0; !whole {
 		for _, r := range b.requests {
 			b.short = include(b.short, r.metric)
@@ -31,7 +47,7 @@ func (q *backlog) push(b *batch) (whole bool) {
 	}
 	// Batches with no readings are joined, so that an agent which stays away costs one a minute.
 	if n := len(q.batches); n > 0 && b.bytes == 0 {
-		if before := q.batches[n-1]; before.bytes == 0 && dateOf(before).Truncate(time.Minute).Equal(dateOf(b).Truncate(time.Minute)) {
+		if before := q.batches[n-1]; before.bytes == 0 && !b.isTail && dateOf(before).Truncate(time.Minute).Equal(dateOf(b).Truncate(time.Minute)) {
 			b.short, q.batches = include(b.short, before.short...), q.batches[:n-1]
 		}
 	}

@@ -54,7 +54,9 @@ func (g *readings) of(key []byte) *series {
 type batch struct {
 	from, to time.Time
 	// last is set on the recorder's final batch.
-	last     bool
+	last bool
+	// isTail is set if it follows the batch that ended its epoch. It leaves that one's promise as it is.
+	isTail   bool
 	requests []request
 	// short are the metrics that have lost readings.
 	short []*metric

@@ -10,11 +10,14 @@ import (
 
 const (
 	flushEvery = time.Second
-	// lead is how long before a close the epoch's last batch leaves. Later readings count in the next epoch.
+	// lead is how long before a close the batch that ends the epoch leaves, with its gauges and its promise.
 	lead = 250 * time.Millisecond
 	// usualEpoch is assumed until the agent has replied.
 	usualEpoch = 10 * time.Second
 )
+
+// tailLeads are how long before a close the readings since then leave. Those that arrive after it count in the next epoch, as any write's do.
+var tailLeads = [...]time.Duration{80 * time.Millisecond, 25 * time.Millisecond, 6 * time.Millisecond}
 
 // calendar says when to flush, and to which epoch a batch belongs.
 type calendar struct {
@@ -38,10 +41,32 @@ func (c *calendar) length() time.Duration { return cmp.Or(time.Duration(c.learnt
 func (c *calendar) epochAt(t time.Time) int64 { return t.UnixNano() / int64(c.length()) }
 
 func (c *calendar) nextFlush(previous time.Time) time.Time {
-	length := c.length()
-	untilLast := length - time.Duration(previous.Add(lead).UnixNano())%length
+	untilLast := c.closeOf(previous.Add(lead)).Sub(previous) - lead
 	// The millisecond keeps a slewed clock from ending the wait just short of the time.
 	return previous.Add(min(flushEvery, untilLast) + time.Millisecond)
+}
+
+// nextFlushOrTail is nextFlush, unless a tail is due before that.
+func (c *calendar) nextFlushOrTail(previous time.Time) time.Time {
+	closes := c.closeOf(previous)
+	for _, tailLead := range tailLeads {
+		if left := closes.Sub(previous); left <= lead && left > tailLead {
+			return closes.Add(-tailLead)
+		}
+	}
+	return c.nextFlush(previous)
+}
+
+// closeOf returns the close of a time's epoch.
+func (c *calendar) closeOf(t time.Time) time.Time {
+	length := c.length()
+	return t.Add(length - time.Duration(t.UnixNano())%length)
+}
+
+// isTail reports whether a batch lies between the one that ended its epoch and the close.
+func (c *calendar) isTail(b *batch) bool {
+	closes := c.closeOf(b.from)
+	return closes.Sub(b.from) <= lead && b.to.Before(closes)
 }
 
 // dateOf returns a time in the batch's epoch.

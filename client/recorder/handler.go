@@ -20,6 +20,9 @@ func (r *Recorder) Handler(next http.Handler) http.Handler {
 		reply, start, status := &statusWriter{ResponseWriter: w}, time.Now(), http.StatusInternalServerError
 		defer func() {
 			route := req.Pattern[max(strings.IndexByte(req.Pattern, '/'), 0):]
+			if req.Method == http.MethodConnect && status == http.StatusTemporaryRedirect {
+				route = "" // A ServeMux that redirects this method gives the client's own path as the pattern.
+			}
 			requests.Add(1, methodOf(req), route, strconv.Itoa(status))
 			durations.Observe(float64(time.Since(start).Microseconds())/1000, route)
 		}()

@@ -61,10 +61,20 @@ func New(agent *client.Client, cfg Config) *Recorder {
 	return r
 }
 
-// Close sends what is left, and waits for that until ctx ends. It returns an error if any reading since New may be lost.
+// closeGrace is how long Close waits though its context has ended. An agent that is there takes a few milliseconds.
+const closeGrace = 3 * time.Second
+
+// Close sends what is left, and waits for that until ctx ends. A service's context has often ended by then, as at SIGTERM, so it waits
+// for three seconds at least, unless ctx has a deadline within those. It returns an error if any reading since New may be lost.
 // Later readings are ignored.
 func (r *Recorder) Close(ctx context.Context) error {
 	r.stopFlushing()
+	if deadline, has := ctx.Deadline(); !has || ctx.Err() != nil || time.Until(deadline) > closeGrace {
+		select {
+		case <-r.done:
+		case <-time.After(closeGrace):
+		}
+	}
 	defer r.stopSending()
 	defer context.AfterFunc(ctx, r.stopSending)()
 	<-r.done
@@ -77,27 +87,30 @@ func (r *Recorder) flush(ctx context.Context, from time.Time) {
 		select {
 		case <-r.sender.calendar.changed:
 			continue
-		case <-time.After(time.Until(r.sender.calendar.nextFlush(from))):
+		case <-time.After(time.Until(r.sender.calendar.nextFlushOrTail(from))):
 		case <-r.stripes.filling:
 		case <-ctx.Done():
 			last = true
 		}
 		// A reading that races with this goes in the next batch, so it is never dated before its time.
 		b := &batch{from: from, to: time.Now(), last: last}
+		b.isTail = !last && r.sender.calendar.isTail(b)
 		gathered := r.stripes.drain()
 		r.mu.Lock()
 		metrics := slices.Clip(r.metrics)
 		r.mu.Unlock()
 		for _, m := range metrics {
 			g := cmp.Or(gathered[m], &readings{})
-			if last || r.sender.calendar.endsEpoch(b) {
+			if last || !b.isTail && r.sender.calendar.endsEpoch(b) {
 				m.endEpoch(g)
 			}
 			if err := b.add(m, g); err != nil {
 				r.sender.losses.report(err)
 			}
 		}
-		r.sender.enqueue(b)
+		if !b.isTail || len(b.requests)+len(b.short) > 0 {
+			r.sender.enqueue(b)
+		}
 		from = b.to
 	}
 }

@@ -35,7 +35,7 @@ type sender struct {
 	// The rest belongs to run.
 	id    string
 	taken uint64
-	// promised are the metrics that the agent has taken, and marks incomplete if an epoch's last batch does not come.
+	// promised are the metrics that the agent has taken, or that have waited in a backlog. It marks them incomplete if an epoch's last batch does not come.
 	promised []*metric
 	// shortUntil is a time up to which readings may have missed their epoch's answer.
 	shortUntil time.Time
@@ -57,7 +57,7 @@ func newSender(agent *client.Client, cfg Config) *sender {
 	return &sender{
 		agent: agent, id: rand.Text(), losses: complaints{to: cfg.OnError}, absences: complaints{to: cfg.OnError},
 		calendar: calendar{changed: make(chan struct{}, 1)},
-		backlog:  backlog{limit: cfg.MaxBacklog, grown: make(chan struct{}, 1)},
+		backlog:  backlog{limit: cfg.MaxBacklog, grown: make(chan struct{}, 1), seen: map[*metric]bool{}},
 	}
 }
 
@@ -80,6 +80,7 @@ func (s *sender) run(ctx context.Context) {
 		}
 		if err != nil {
 			s.unsent = fmt.Errorf("the agent may lack the last readings: %w", err)
+			s.losses.to(s.unsent) // A deferred Close has nobody to read its error.
 		}
 		if err != nil || b.last {
 			return
@@ -93,6 +94,7 @@ func (s *sender) run(ctx context.Context) {
 // renew follows a batch that has missed its epoch. The open epoch's readings wait behind the backlog, and the agent drops a broken
 // promise after six epochs. So in each epoch this makes promises that are due at once, which that epoch's own batches replace.
 func (s *sender) renew(ctx context.Context) {
+	s.promised = include(s.promised, slices.DeleteFunc(s.backlog.takeNewcomers(), isMisnamed)...)
 	now := renewal{s.calendar.epochAt(time.Now()), len(s.promised)}
 	if now == s.renewed || now.metrics == 0 {
 		return
@@ -117,7 +119,7 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 			late = nil
 		}
 		before := s.taken
-		switch err := s.send(ctx, b, append(live, s.unfinished(r.metric)), late); {
+		switch err := s.send(ctx, b, s.withUnfinished(live, b, r.metric), late); {
 		case err == nil && s.taken > before:
 			s.promised = include(s.promised, r.metric)
 		case err == nil: // A gauge that has missed its epoch is not sent.
@@ -142,6 +144,9 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 		}
 		_ = s.send(ctx, b, live, late) // It fails only if ctx ends.
 	}
+	if b.isTail {
+		return ctx.Err()
+	}
 	if err := s.send(ctx, b, s.promises(b), nil); ctx.Err() != nil {
 		return err
 	}
@@ -161,7 +166,7 @@ func (s *sender) lose(b *batch, m *metric, cause error) {
 // A refusal flags all of a request's metrics, so new ones are joined only in a large batch, if their names are good, and not after a refusal.
 func (s *sender) sendJoined(ctx context.Context, b *batch, requests []request) (n int) {
 	isLarge := len(b.requests) > fewRequests
-	if !isLarge && !s.hasMissed(b) || s.refused == b {
+	if !isLarge && !b.isTail && !s.hasMissed(b) || s.refused == b {
 		return 0
 	}
 	var live, late []api.Readings
@@ -179,7 +184,7 @@ func (s *sender) sendJoined(ctx context.Context, b *batch, requests []request) (
 		return 0
 	}
 	before := s.taken
-	switch err := s.send(ctx, b, append(live, s.unfinished(requests[n-1].metric)), late); {
+	switch err := s.send(ctx, b, s.withUnfinished(live, b, requests[n-1].metric), late); {
 	case errors.Is(err, errForgotten): // To send them one by one could count them twice.
 		for _, r := range requests[:n] {
 			s.lose(b, r.metric, err)
@@ -211,9 +216,12 @@ func (r request) isOverlabelled() bool {
 	return len(r.metric.labels) > naming.MaxLabels || slices.ContainsFunc(r.writes, func(w write) bool { return len(w.key) > room })
 }
 
-// unfinished flags a metric if the close falls between its requests. It stands apart, since the agent may refuse the name.
-func (s *sender) unfinished(m *metric) api.Readings {
-	return api.Readings{Promise: &api.Promise{Feeder: s.id, Otherwise: namesOf(m)}}
+// withUnfinished adds a promise that flags a metric if the close falls between its requests. It stands apart, since the agent may refuse the name.
+func (s *sender) withUnfinished(live []api.Readings, b *batch, m *metric) []api.Readings {
+	if b.isTail {
+		return live
+	}
+	return append(live, api.Readings{Promise: &api.Promise{Feeder: s.id, Otherwise: namesOf(m)}})
 }
 
 func (s *sender) hasMissed(b *batch) bool {
@@ -240,7 +248,7 @@ func (s *sender) promisesOf(isEnd bool, holds time.Duration) []api.Readings {
 	return notes
 }
 
-// send writes live to the batch's epoch. If that is not open, it writes late at the batch's date, which only windows get.
+// send writes live to the batch's epoch, or a tail to the next, since its own has no flag. If that is not open, it writes late at the batch's date, which only windows get.
 // Both go under one number, so at most one of them counts.
 func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) error {
 	if len(live) == 0 {
@@ -248,14 +256,19 @@ func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) 
 	}
 	number := &api.Feeder{ID: s.id, Sequence: s.taken + 1}
 	var err error
-	missed, tries := s.hasMissed(b), 0
-	if !missed {
+	tries := 0
+	// missesEpoch tries the batch's epoch, or one so many later. The agent gives a conflict only for a number which it has not taken.
+	missesEpoch := func(later int64) bool {
+		if s.calendar.epochAt(time.Now()) > s.calendar.epochAt(dateOf(b))+later {
+			return true
+		}
 		err = s.repeat(ctx, func() []api.Readings {
 			tries++
-			return append(slices.Clip(live), api.Readings{Feeder: number, Epoch: new(s.calendar.epochAt(dateOf(b)))})
+			return append(slices.Clip(live), api.Readings{Feeder: number, Epoch: new(s.calendar.epochAt(dateOf(b)) + later)})
 		})
+		return statusOf(err) == http.StatusConflict
 	}
-	if missed || statusOf(err) == http.StatusConflict { // The agent gives that only for a number which it has not taken.
+	if missesEpoch(0) && (!b.isTail || missesEpoch(1)) {
 		if s.shortUntil = b.to; len(late) == 0 {
 			return nil
 		}

@@ -11,6 +11,6 @@ A plain `incomplete` was not chosen, since it would flag the epoch in which the 
 
 **Measured.** In the same case every short epoch was flagged, and none after the drain. Without the delay, none was short or flagged after the start's.
 
-**Cost.** One more request an epoch while the recorder is behind. That drain took ten epochs, in one run of each. As before, a promise names only metrics that the agent has taken from this recorder. So it lacks one that first occurs later in the backlog, and a gauge that has never been sent in time.
+**Cost.** One more request an epoch while the recorder is behind. That drain took ten epochs, in one run of each. A metric that first occurs later in the backlog was [promised only afterwards](a-metric-that-began-in-a-backlog.md).
 
 **Test.** `recorder.TestABacklogIsPromisedInEachEpochOfItsDrain`.
