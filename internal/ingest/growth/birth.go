@@ -27,7 +27,7 @@ type Birth struct {
 const (
 	// believableRate is the growth a second that is believed on any evidence.
 	believableRate = 1000
-	// believableBurst is believed of a series that appears, however short the interval: an outage's first errors.
+	// believableBurst is believed however short the interval: an outage's first errors, or a quick job's work.
 	believableBurst = 10_000
 	// createdRate is believed of a series that its source dates.
 	createdRate = 100_000
@@ -39,7 +39,7 @@ func (b Birth) believable(at time.Duration, busiest float64) float64 {
 	seconds := max((at - b.At).Seconds(), 1)
 	switch b.Evidence {
 	case ProcessStarted:
-		return believableRate * seconds
+		return max(believableRate*seconds, believableBurst)
 	case Appeared:
 		return max(believableRate*seconds, believableBurst, 2*busiest)
 	case Created:

@@ -86,3 +86,13 @@ func TestNoEpochIsShortWithNoFlagBetweenAProcesssFirstReports(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortJobsTotalCountsUpToTheStatedSize(t *testing.T) {
+	for total, want := range map[int]string{10_000: "counter n=10000", 10_001: "counter n=0 incomplete"} {
+		r := newRig()
+		r.post(jsonFormat, "", []byte(request("a", metric("n", "sum", 2, point(7, 8, fmt.Sprint(`"asInt": `, total))))))
+		if got := r.close(); got != want {
+			t.Errorf("a total of %d in a second gives %q, want %q", total, got, want)
+		}
+	}
+}
