@@ -264,7 +264,8 @@ func (s *Scraper) newRound(epoch int64) *round {
 	return &round{
 		Write: write, plan: s.plan, targets: s.targets, epoch: epoch, length: s.cfg.Epoch,
 		present: make([]bool, n), matched: make([]bool, n),
-		carried: maps.Clone(s.carried), carries: map[carryKey]excess{}, splitter: growth.NewSplitter(uint64(s.since + opens)),
+		carried: maps.Clone(s.carried), carries: map[carryKey]excess{}, gaps: map[summary.Key]time.Duration{},
+		splitter: growth.NewSplitter(uint64(s.since + opens)),
 	}
 }
 
@@ -320,6 +321,7 @@ func (s *Scraper) record(r *round) {
 	s.recordLate(r.carried, clock.Epochs{Length: s.cfg.Epoch}.Open(r.epoch-1))
 	s.carried = r.carries
 	s.promise(r.epoch + 1)
+	s.flagGaps(r)
 	reasons, refused := r.Explain()
 	if refused > 0 {
 		s.sink.Drop(codeSelection, uint64(refused))

@@ -1,0 +1,43 @@
+package scrape
+
+// This file flags the time for which a page lacks a metric or a series, as when an exporter cannot reach its backend.
+
+import (
+	"time"
+
+	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/summary"
+	"peerstat/internal/ingest/growth"
+)
+
+// missAbsent goes on flagging the metrics of which all has vanished from a page, for as long as a silent OTLP sender is missed.
+// A single series may well have ended, and a new process may make a metric only at its first use.
+func (v *visit) missAbsent(vanished map[summary.Key]bool, mayHaveRestarted bool) {
+	for i, f := range v.page.found {
+		switch key, until := v.page.selectors[i].Key, &v.target.missedUntil[i]; {
+		case f.present:
+			*until = 0
+		case vanished[key] && !mayHaveRestarted:
+			*until = v.now + growth.MaxAge
+		case v.now < *until:
+			v.Metric(key).Flag()
+		}
+	}
+}
+
+// flagGaps flags the closed minutes in which a series has turned out to have grown. The first epoch that lacked it has been flagged.
+func (s *Scraper) flagGaps(r *round) {
+	epochs := clock.Epochs{Length: s.cfg.Epoch}
+	opens, minutes := epochs.Open(epochs.At(s.now())), map[time.Duration]*summary.Batch{}
+	for key, seen := range r.gaps {
+		for at := epochs.Open(epochs.At(seen) + 2); at < opens; at = at.Truncate(time.Minute) + time.Minute {
+			if minutes[at] == nil {
+				minutes[at] = &summary.Batch{BestEffort: true}
+			}
+			minutes[at].Missing = append(minutes[at].Missing, key)
+		}
+	}
+	for at, flags := range minutes {
+		_, _ = s.sink.Backdated(at).Record(nil, flags) // It fails only if the node takes no more writes.
+	}
+}

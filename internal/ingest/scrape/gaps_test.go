@@ -1,0 +1,34 @@
+package scrape
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+// An exporter that cannot reach its backend leaves the backend's metrics out.
+func TestAMetricThatLeavesAPageIsMissedForFiveMinutes(t *testing.T) {
+	const both, away, missed = "n %d\ng 1", "up 0", "gauge g=0 incomplete; counter n=0 incomplete"
+	start := [][2]string{{fmt.Sprintf(both, 100), "gauge g=1; counter n=0 incomplete"}, {fmt.Sprintf(both, 110), "gauge g=1; counter n=10"}}
+	gap := slices.Repeat([][2]string{{away, missed}}, 30)
+	script{steps: slices.Concat(start, gap, [][2]string{{away, ""}})}.run(t, newRig(t, "g", "n"))
+	back := [][2]string{{fmt.Sprintf(both, 150), "gauge g=1; counter n=0 incomplete"}, {fmt.Sprintf(both, 160), "gauge g=1; counter n=10"}}
+	script{steps: slices.Concat(start, gap[:3], back)}.run(t, newRig(t, "g", "n"))
+}
+
+func TestASeriesThatGrewWhileItsPageLackedItFlagsThoseMinutes(t *testing.T) {
+	const other, both = `n{db="a"} 1`, `n{db="a"} 1` + "\n" + `n{db="b"} %d`
+	for _, c := range []struct{ last, back, minutes int }{{110, 900, 4}, {110, 110, 0}, {100, 900, 0}} {
+		r := newRig(t, "", "n")
+		for _, page := range slices.Concat([]string{fmt.Sprintf(both, 100), fmt.Sprintf(both, c.last)}, slices.Repeat([]string{other}, 18), []string{fmt.Sprintf(both, c.back)}) {
+			r.step(page)
+		}
+		flagged := 0
+		for _, minute := range r.sink.Dated() {
+			flagged += min(minute.Metrics[0].Incomplete, 1)
+		}
+		if flagged != c.minutes {
+			t.Errorf("a series that goes from 100 to %d, and is back at %d, flags %d minutes, want %d", c.last, c.back, flagged, c.minutes)
+		}
+	}
+}
