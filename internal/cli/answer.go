@@ -113,20 +113,26 @@ Exit status: 0 converged, 3 partial, 4 not converged, 5 agent unreachable,
 		if err := o.print(cmd.OutOrStdout(), a); err != nil {
 			return err
 		}
-		if o.explainsTail() && a.Status != api.NotConverged {
-			if err := o.explainTail(cmd.Context(), cmd.OutOrStdout(), agent, a); err != nil {
-				return err
-			}
+		if !o.explainsTail() || a.Status == api.NotConverged {
+			return exitWithWorst(a)
 		}
-		switch a.Status {
-		case api.Converged:
-			return nil
-		case api.Partial:
-			return &ExitError{Code: exitPartial}
-		default:
-			return &ExitError{Code: exitNotConverged}
-		}
+		parts, err := o.explainTail(cmd.Context(), cmd.OutOrStdout(), agent, a)
+		return cmp.Or(err, exitWithWorst(append(parts, a)...))
 	})
+}
+
+// exitWithWorst gives the command the status of the worst of the answers that it has shown.
+func exitWithWorst(shown ...api.Answer) error {
+	has := func(status api.AnswerStatus) bool {
+		return slices.ContainsFunc(shown, func(a api.Answer) bool { return a.Status == status })
+	}
+	switch {
+	case has(api.NotConverged):
+		return &ExitError{Code: exitNotConverged}
+	case has(api.Partial):
+		return &ExitError{Code: exitPartial}
+	}
+	return nil
 }
 
 // check completes the query from the flags that need parsing.
@@ -229,20 +235,10 @@ func (o *answerOptions) showSteps(ctx context.Context, w io.Writer, agent *clien
 			return err
 		}
 	}
-	has := func(status api.AnswerStatus) bool {
-		return slices.ContainsFunc(steps, func(a api.Answer) bool { return a.Status == status })
+	if failure == nil && len(steps) == 0 {
+		return &ExitError{Code: exitNotConverged, Err: errors.New("no step of that time has figures")}
 	}
-	switch {
-	case failure != nil:
-		return failure
-	case len(steps) == 0:
-		return &ExitError{Code: exitNotConverged, Err: errors.New("no whole step of that time has figures")}
-	case has(api.NotConverged):
-		return &ExitError{Code: exitNotConverged}
-	case has(api.Partial):
-		return &ExitError{Code: exitPartial}
-	}
-	return nil
+	return cmp.Or(failure, exitWithWorst(steps...))
 }
 
 func (o *answerOptions) follow(ctx context.Context, w io.Writer, agent *client.Client) error {

@@ -152,6 +152,8 @@ func verdict(a api.Answer) string {
 	switch {
 	case a.Status != api.Partial:
 		return "converged: " + counted
+	case a.Expected == 0:
+		return "PARTIAL: no node is counted in that time, so it has only dated or late writes"
 	case a.Covered() < a.Counted:
 		return fmt.Sprintf("PARTIAL: labelled metrics cover only %s of %s (%s); %s counted in all",
 			whole(a.Covered()), countOf(a.Expected, "node"), share(float64(a.Covered())/float64(a.Expected)), whole(a.Counted))

@@ -30,10 +30,11 @@ func (o *answerOptions) reach(a api.Answer) time.Duration {
 }
 
 // explainTail follows an answer with the regions, the nodes and the labels' values that make up each of its metrics' tails.
-func (o *answerOptions) explainTail(ctx context.Context, w io.Writer, agent *client.Client, a api.Answer) error {
+// Each is a read of its own, which it returns.
+func (o *answerOptions) explainTail(ctx context.Context, w io.Writer, agent *client.Client, a api.Answer) (parts []api.Answer, _ error) {
 	catalog, err := agent.Names(ctx, o.reach(a))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	q := o.query
 	q.After, q.Wait, q.Own, q.Sort, q.SortByTail, q.Tail = nil, 0, false, nil, true, o.tailFrom
@@ -56,12 +57,13 @@ func (o *answerOptions) explainTail(ctx context.Context, w io.Writer, agent *cli
 					err = output(w, part, o.json, func(s *screen, part api.Answer) { showTail(s, part, spreadLayouts[i], name, by, o.tailRows) })
 				}
 				if err != nil {
-					return err
+					return nil, err
 				}
+				parts = append(parts, part)
 			}
 		}
 	}
-	return nil
+	return parts, nil
 }
 
 // showTail lists the first so many of an answer's regions or groups that have any of one metric's tail.
@@ -79,6 +81,12 @@ func showTail(s *screen, a api.Answer, l layout[api.Spread], name, by string, ro
 		groups = append(groups, share)
 	}
 	s.linef("%s by %s: %s", name, by, tailWords(m, l.kind))
+	if a.Status == api.Partial {
+		s.linef("This table is %s", verdict(a))
+	}
+	if len(a.Regions) > 0 || a.Status == api.Partial {
+		showShortfalls(s, a)
+	}
 	columns := columnsOf([]string{by}, m.Groups)
 	s.row(slices.Concat(columns, l.heading(m))...)
 	for _, g := range groups[:min(rows, len(groups))] {

@@ -133,14 +133,43 @@ func (q Query) LocalSteps(now time.Duration) (steps []Query, err error) {
 	if err != nil {
 		return nil, err
 	}
-	_, midnight := calendar.Day.Period(q.inZone(from - time.Second))
-	for from = since1970(midnight); q.moved(from, q.Step) <= min(to, now); from = q.moved(from, q.Step) {
+	for from = q.midnightFrom(from); q.moved(from, q.Step) <= min(to, now); from = q.moved(from, q.Step) {
 		steps = append(steps, q.Between(from, q.moved(from, q.Step)))
 	}
 	if q.Limit > 0 {
 		steps = steps[max(len(steps)-q.Limit, 0):]
 	}
 	return steps, nil
+}
+
+// Remainders returns the windows that the whole steps of a history leave of the time from its start or in its month, before them and after them.
+// Either may be nil. Its error is an ErrSpan.
+func (q Query) Remainders(now time.Duration) (before, after *Query, err error) {
+	if q.Start == nil && q.Month == nil {
+		return nil, nil, nil
+	}
+	from, to, err := q.Bounds(now)
+	to = min(to, now.Truncate(time.Minute))
+	first, last := from, max(to.Truncate(q.Step), from)
+	if q.HasLocalSteps() {
+		first = min(q.midnightFrom(from), to)
+		for last = first; q.moved(last, q.Step) <= to; {
+			last = q.moved(last, q.Step)
+		}
+	}
+	if from < first {
+		before = new(q.Between(from, first))
+	}
+	if from <= last && last < to {
+		after = new(q.Between(last, to))
+	}
+	return before, after, err
+}
+
+// midnightFrom returns the first start of a day from a time on.
+func (q Query) midnightFrom(t time.Duration) time.Duration {
+	_, midnight := calendar.Day.Period(q.inZone(t - time.Second))
+	return since1970(midnight)
 }
 
 // withoutCalendar returns a calendar query of shorter steps as one with only a window and an end. Its error is an ErrSpan.

@@ -90,6 +90,23 @@ func (b Bound) at(now time.Time) time.Duration {
 	return at
 }
 
+// Rounded says which of the query's bounds that are a time ago stand for an earlier time, or returns "".
+func (q Query) Rounded(now time.Duration) string {
+	var moved []string
+	for i, b := range []*Bound{q.Start, q.End} {
+		if b == nil || b.Ago == 0 {
+			continue
+		}
+		if at := b.at(q.inZone(now)); at < (now.Truncate(time.Minute) - b.Ago).Truncate(time.Minute) {
+			moved = append(moved, fmt.Sprintf("%s=-%v stands for %s", [...]string{"start", "end"}[i], model.Duration(b.Ago), q.inZone(at).Format(time.RFC3339)))
+		}
+	}
+	if moved == nil {
+		return ""
+	}
+	return "minutes are kept for 6 hours, so " + strings.Join(moved, ", and ")
+}
+
 // Until returns where a window ends, counted from 1970, if the latest answer is of the time up to now. It is on a minute,
 // or on an hour where minutes are no longer kept. It is not for calendar queries. Its error is an ErrSpan.
 func (b Bound) Until(now time.Duration) (time.Duration, error) {

@@ -3,14 +3,12 @@ package past
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/recall"
-	"peerstat/internal/protocol/series"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
 )
@@ -120,7 +118,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	var amended int64
 	var cutting body.Cutting
 	regions, names, open := map[uint32][]*summary.Window{}, map[uint32]string{}, ask.rising
-	isUnheard := !open
+	isUnheard, sumIsShort := !open, false
 	for _, c := range pieces {
 		s, err := c.sheet(ask)
 		if err != nil {
@@ -141,6 +139,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		if amended += s.proof.Amended; s.fleet.Owed+int64(s.fleet.Lapses) > 0 || s.proof.Lacks > 0 && c.Last < known.unsettled { // Otherwise its rows are only on their way.
 			debts = debts.Union(s.fleet.Debts)
 		}
+		sumIsShort = sumIsShort || s.sumIsShort
 		f.lostEpochs, f.lostRows = f.lostEpochs || c.live.lostEpochs, f.lostRows || s.proof.Lost > 0
 		fleets, open = append(fleets, s.fleet), open || c.open || c.settled && !s.isClosed(known, 0) || !c.settled && s.fleet.Owed > 0
 		isUnheard = isUnheard && c.settled && !c.open && s.fleet.Unheard == s.fleet.Epochs && s.isClosed(known, s.fleet.Epochs)
@@ -168,7 +167,10 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	f.takeRows(known.answers, fleet.Counted) // An answer that counts fewer nodes than the window has been healed since.
 	f.Partial = f.Partial || anyDoubts(known.answers, fleet)
 	if ask.ByRegion {
-		err = f.addRegions(ask, fleet.Census, regions, names)
+		err = f.addRegions(ask, fleet.Census, regions, names, known)
+	}
+	if sumIsShort {
+		f.coverOnlyRegions()
 	}
 	return f, err
 }
@@ -192,31 +194,4 @@ func Join(ask WindowAsk, windows ...Figures) (Figures, error) {
 		return Figures{}, nil
 	}
 	return f, err
-}
-
-// addRegions gives a window its regions: those that have parts, and those that the node's answers expect.
-func (f *Figures) addRegions(ask WindowAsk, fleet summary.Census, parts map[uint32][]*summary.Window, names map[uint32]string) error {
-	for _, row := range total.WithoutRest(f.Regions) {
-		if id := ident.RegionOf(row.Name); parts[id] == nil {
-			f.ByRegion = append(f.ByRegion, Region{Region: total.Region{Name: row.Name, Expected: row.Expected}, MostExpected: row.Expected})
-		} else {
-			names[id] = row.Name
-		}
-	}
-	for id := range parts {
-		w, err := summary.JoinWindows(ask.First, ask.Last, parts[id]...)
-		if err != nil {
-			return err
-		}
-		w = w.Within(fleet)
-		row := total.Region{Name: cmp.Or(names[id], fmt.Sprintf("%08x", id)), Counted: w.Counted, Expected: w.Expected}
-		figures := series.Figures{Summaries: w.Summaries(ident.ID{Region: id}.Prefix(ident.RegionDepth)), Selected: ask.Metrics}
-		f.ByRegion = append(f.ByRegion, Region{Region: row, Figures: figures, MostExpected: w.MostExpected, Unnamed: names[id] == ""})
-	}
-	slices.SortFunc(f.ByRegion, func(a, b Region) int { return a.Compare(b.Region) })
-	f.Regions, f.Others = nil, total.Others{}
-	for _, r := range f.ByRegion {
-		f.Regions = append(f.Regions, r.Region)
-	}
-	return nil
 }

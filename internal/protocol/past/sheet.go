@@ -34,6 +34,8 @@ type sheet struct {
 	oneSided bool
 	// regionsLack is set if the regions' rows have less than the fleet's.
 	regionsLack bool
+	// sumIsShort is set if the fleet's figures are the regions', and those have less of some metric.
+	sumIsShort bool
 	// cutting is the highest of the rows'.
 	cutting body.Cutting
 }
@@ -170,6 +172,7 @@ func (s sheet) addedUp() (_ sheet, err error) {
 	var short bool
 	if s.fleet, short, err = s.fleet.AddRegions(shares...); short {
 		s.fleet.Partial, s.fleet.Owed, s.proof.Matched = max(s.fleet.Partial, 1), max(s.fleet.Owed, 1), false
+		s.sumIsShort = true
 	}
 	return s, err
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -94,6 +95,8 @@ type probed struct {
 	plan *scenario.Scenario
 	mu   sync.Mutex
 	slow scenario.Group
+	// hung stops the writers of the slow nodes.
+	hung atomic.Bool
 }
 
 func startFleet(t *testing.T, nodes int, flags ...string) *probed {
@@ -105,6 +108,9 @@ func startFleet(t *testing.T, nodes int, flags ...string) *probed {
 				f.mu.Lock()
 				ms := map[bool]int{false: 20, true: 900}[plan.In(f.slow, node)]
 				f.mu.Unlock()
+				if ms > 20 && f.hung.Load() {
+					continue
+				}
 				body := fmt.Sprintf(`{"distributions": {"probe_ms": [%d]}, "counters": {"probes": 1}, "labels": {"route": %q}}`, ms, route)
 				if reply, err := client.Post(f.URL(node)+"/v1/readings", "application/json", strings.NewReader(body)); err == nil {
 					reply.Body.Close()
@@ -232,6 +238,26 @@ func TestARuleOnConvergedFiguresIsNotResolvedByAPartialAnswer(t *testing.T) {
 	if early := h.all("Slow", "resolved"); len(early) > 0 {
 		t.Errorf("the webhook got %+v", early)
 	}
+}
+
+func TestAnAlertGoesOnWhileTheSlowNodesWriterHangs(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	h := newHook(t)
+	f := startFleet(t, 4, "--alert-webhook", h.URL, "--rules", testtool.File(t, group(
+		fmt.Sprintf(slowRule, 2*epoch)+`, {alert: Quick, expr: '`+p99+` < 500', for: 6s}`)))
+	h.await(t, "Quick", "firing")
+	f.makeSlow(scenario.Nodes(3))
+	h.await(t, "Slow", "firing")
+	h.await(t, "Quick", "resolved")
+	before := len(h.all("Quick", "firing"))
+	f.hung.Store(true)
+	testtool.Within(t, time.Minute, func() (bool, string) { return len(h.all("Quick", "firing")) > before, "p99 has not fallen" })
+	if early := h.all("Slow", "resolved"); len(early) > 0 {
+		t.Errorf("the webhook got %+v", early)
+	}
+	f.makeSlow(scenario.Group{})
+	h.await(t, "Slow", "resolved")
 }
 
 func TestReloadedRulesHaveThePastOfTheirRecordedSeries(t *testing.T) {

@@ -69,6 +69,7 @@ func (e *evaluation) outcomeOf(ctx context.Context, r *rule, converged bool) (o 
 		Short:  promquery.Short(e.notes) || r.reach.needsConverged() && promquery.Partial(e.notes),
 		Patchy: promquery.Patchy(e.notes),
 	}
+	o.Metrics, o.Writers = promquery.Writers(e.notes)
 	if o.Holds, err = e.alertsOf(ctx, r, samples, now.Add(-r.Offset)); err != nil {
 		return o, err
 	}

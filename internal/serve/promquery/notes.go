@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"peerstat/internal/figures/summary"
 )
 
 // A doubt is a reason why a result may not be what it seems.
@@ -18,20 +20,24 @@ func (d doubt) Is(target error) bool {
 }
 
 const (
-	partial    doubt = "some figures are partial: totals lack nodes or epochs, and other series are named peerstat_partial_*"
-	owed       doubt = "some nodes still owe their writes, so the figures may grow"
-	dated      doubt = "some nodes have taken dated writes, which the newest minutes may not have yet"
-	short      doubt = "some live answers lack nodes"
-	missing    doubt = "some epochs have no figures, and totals do not grow in them"
-	unfetched  doubt = "some figures could not be fetched, and are left out"
-	unsettled  doubt = "the settled view is out of reach, so the figures are this node's live answers"
-	folded     doubt = `there were too many series, so some are short or absent, and their readings may be under peerstat_group="other"`
-	incomplete doubt = "some nodes lost or doubt input"
-	dropped    doubt = "some metrics were dropped for lack of room"
-	byHour     doubt = "figures are kept by the hour: sums are spread evenly over it, and other figures are those of all of it"
-	byMinute   doubt = "figures are kept by the minute: sums are spread evenly over it, and other figures are those of all of it"
-	awaited    doubt = "the newest epoch has no figures yet, so the one before stands in for it"
-	restarts   doubt = "totals count from 0 in each query, so use rate() or increase(): these hold the growth"
+	partial      doubt = "some figures are partial: totals lack nodes or epochs, and other series are named peerstat_partial_*"
+	shortRegion  doubt = "some regions are partial, so their series are short or absent"
+	absentRegion doubt = "the fleet has no node in a region that the query names"
+	mixedUnits   doubt = "some metrics come in several units, which cannot be added: match one " + summary.UnitLabel + ", or group by that label"
+	unfinished   doubt = "the query reaches past the newest figures, so a range has only what there is so far"
+	owed         doubt = "some nodes still owe their writes, so the figures may grow"
+	dated        doubt = "some nodes have taken dated writes, which the newest minutes may not have yet"
+	short        doubt = "some live answers lack nodes"
+	missing      doubt = "some epochs have no figures, and totals do not grow in them"
+	unfetched    doubt = "some figures could not be fetched, and are left out"
+	unsettled    doubt = "the settled view is out of reach, so the figures are this node's live answers"
+	folded       doubt = `there were too many series, so some are short or absent, and their readings may be under peerstat_group="other"`
+	incomplete   doubt = "some nodes lost or doubt input"
+	dropped      doubt = "some metrics were dropped for lack of room"
+	byHour       doubt = "figures are kept by the hour: sums are spread evenly over it, and other figures are those of all of it"
+	byMinute     doubt = "figures are kept by the minute: sums are spread evenly over it, and other figures are those of all of it"
+	awaited      doubt = "the newest epoch has no figures yet, so the one before stands in for it"
+	restarts     doubt = "totals count from 0 in each query, so use rate() or increase(): these hold the growth"
 
 	// Only a live engine notes these. For a reader, partial, short, incomplete and missing say as much.
 	thin        doubt = "some labelled metrics lack a hundredth of the nodes that are counted, or more"

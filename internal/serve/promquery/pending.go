@@ -4,6 +4,7 @@ package promquery
 // In a graph that epoch would show twice.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,26 +13,53 @@ import (
 )
 
 // notePending is told how far a selector looks.
-func (q *querier) notePending(end int64, pinned bool) {
+func (q *querier) notePending(end int64, at place) {
 	from, until := q.closeOf(q.newest+1), q.closeOf(q.newest+freshEpochs+1)
-	switch shift := q.statement.End.UnixMilli() - end; {
-	case end < from || q.forRule:
-	case q.statement.Interval > 0 && !pinned:
+	if end < from || q.forRule {
+		return
+	}
+	isGraph := q.statement.Interval > 0 && !at.pinned
+	if shift := q.statement.End.UnixMilli() - end; isGraph {
 		q.pending = append(q.pending, [2]int64{from + shift, until + shift})
-	case end < until:
-		q.notes.add(awaited, span{q.newest + 1, q.ended(end)})
+	}
+	if end < until && !isGraph || end >= until && at.inSubquery {
+		q.notes.add(awaited, span{q.newest + 1, min(q.ended(end), q.newest+freshEpochs)})
 	}
 }
 
-// endWithNewest moves back the range of an instant query's function while its last epochs have no figures. It would lack
-// their samples, so that an irate of two epochs had no result, and a sum_over_time was short.
-func (q *querier) endWithNewest(n *parser.VectorSelector, at place) {
-	if at.growthOver > 0 || at.pinned || at.inSubquery || q.forRule || q.statement.Interval > 0 {
-		return
+// endWithNewest moves a selector's range back, or the subquery that it is in, while its last epochs have no figures. It would lack
+// their samples, so that an irate of two epochs had no result, and a sum_over_time was short. A graph drops such points instead, unless an @ fixes them.
+func (q *querier) endWithNewest(n *parser.VectorSelector, path []parser.Node, at place) {
+	var moved *time.Duration // the offset of the innermost @, or else the outermost that there is
+	end := q.statement.End.UnixMilli()
+	enter := func(pin *int64, offset *time.Duration) {
+		if end = *cmp.Or(pin, &end) - offset.Milliseconds(); pin != nil || moved == nil {
+			moved = offset
+		}
 	}
-	if last := q.ended(q.statement.End.Add(-at.offset).UnixMilli()); q.newest < last && last <= q.newest+freshEpochs {
-		n.OriginalOffset += time.Duration(last-q.newest) * q.Length
+	for _, outer := range path {
+		if sub, is := outer.(*parser.SubqueryExpr); is {
+			enter(sub.Timestamp, &sub.OriginalOffset)
+		}
+	}
+	enter(n.Timestamp, &n.OriginalOffset)
+	call, matrix := callerOf(path)
+	standsIn := moved == &n.OriginalOffset && (call == nil || matrix == nil || at.growthOver > 0)
+	if last := q.ended(end); q.isPending(last) && !standsIn && !q.forRule && (q.statement.Interval == 0 || at.pinned) {
+		*moved += time.Duration(last-q.newest) * q.Length
 		q.notes.add(awaited, span{q.newest + 1, last})
+	}
+}
+
+// isPending reports whether an epoch has no figures yet, and the newest may stand in for it.
+func (c calendar) isPending(epoch int64) bool {
+	return c.newest < epoch && epoch <= c.newest+freshEpochs
+}
+
+// noteUnfinished notes the epochs after the newest that a selection looks at, up to a time, and that nothing stands in for.
+func (s *selection) noteUnfinished(end int64, at place) {
+	if last := s.ended(end); !s.forRule && !s.isPending(last) && (s.width > 0 || at.inSubquery || s.safe != nil) {
+		s.notes.add(unfinished, span{s.newest + 1, last})
 	}
 }
 

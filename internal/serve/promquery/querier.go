@@ -16,6 +16,7 @@ import (
 	"peerstat/api"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/query"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/host/budget"
 	"peerstat/internal/serve/render"
 )
@@ -60,7 +61,9 @@ type querier struct {
 	notes notes
 	// found has the labels that selections rely on, and whether any metric that they read has each.
 	found map[string]bool
-	claim *budget.Claim
+	// writers is as countWriters leaves it.
+	writers map[summary.Key]int
+	claim   *budget.Claim
 	// bytes are those that it keeps, and made the most that the engine may make of labels.
 	bytes, made int
 	// samples is the most that the engine may come to hold of the selections, and steps of subqueries.
@@ -90,7 +93,8 @@ func (e *Engine) newQuerier(live bool) *querier {
 	}
 	return &querier{
 		LabelQuerier: storage.NoopQuerier(), calendar: calendar{clock.Epochs{Length: latest.Length}, newest},
-		view: e.view, live: live, forRule: e.live, notes: notes{}, found: map[string]bool{}, claim: e.view.Memory.For(budget.Reading),
+		view: e.view, live: live, forRule: e.live, notes: notes{}, found: map[string]bool{}, writers: map[summary.Key]int{},
+		claim: e.view.Memory.For(budget.Reading),
 	}
 }
 
@@ -101,9 +105,7 @@ func (q *querier) prepare(ctx context.Context, text string, statement *parser.Ev
 	parser.Inspect(statement.Expr, func(node parser.Node, path []parser.Node) error {
 		if n, ok := node.(*parser.VectorSelector); ok {
 			at := placeIn(n, path)
-			if call, matrix := callerOf(path); call != nil && matrix != nil {
-				q.endWithNewest(n, at)
-			}
+			q.endWithNewest(n, path, at)
 			at.origin = fmt.Sprint(n.PosRange.Start, " ", text)
 			q.places[n.LabelMatchers[0]] = at
 		}
@@ -118,7 +120,7 @@ func (q *querier) prepare(ctx context.Context, text string, statement *parser.Ev
 // placeIn describes a selector's place. It takes a rate or an increase of counters out of the engine's hands, since that
 // would extrapolate: the call is changed into one that passes on a sample which the storage has at each step.
 func placeIn(n *parser.VectorSelector, path []parser.Node) place {
-	at := place{naming: namingOf(path), subtracted: isSubtracted(path), givesWay: givesWay(n, path), offset: n.OriginalOffset}
+	at := place{naming: namingOf(n, path), subtracted: isSubtracted(path), givesWay: givesWay(n, path), offset: n.OriginalOffset}
 	at.inSubquery = slices.ContainsFunc(path, func(outer parser.Node) bool { _, is := outer.(*parser.SubqueryExpr); return is })
 	at.pinned, at.counted = isPinned(n) || slices.ContainsFunc(path, isPinned), isCounted(path)
 	at.relabelled = slices.ContainsFunc(path, func(outer parser.Node) bool { call, is := outer.(*parser.Call); return is && labelArgs(call) != nil })
@@ -148,7 +150,7 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 	when.last = when.first + (when.count()-1)*when.step
 	set := &seriesSet{querier: q, selections: chosen.selections(q)}
 	if len(set.selections) > 0 {
-		q.notePending(hints.End, at.pinned)
+		q.notePending(hints.End, at)
 	} else if !q.forRule {
 		q.unknown = append(q.unknown, matchers)
 	}
@@ -158,6 +160,7 @@ func (q *querier) Select(ctx context.Context, _ bool, hints *storage.SelectHints
 		s.origin, s.isBase = at.origin, at.subtracted && at.offset > 0 && !q.forRule
 		s.counted = at.counted && s.isCounter()
 		s.place()
+		s.noteUnfinished(hints.End, at)
 	}
 	q.selections = append(q.selections, set.selections...)
 	q.load = sync.OnceValue(func() error { return q.makeSamples(ctx) })
@@ -170,6 +173,9 @@ func (*querier) Close() error { return nil }
 func (q *querier) makeSamples(ctx context.Context) error {
 	shared, _ := ctx.Value(totalsKey{}).(Totals)
 	q.alignCounters(shared)
+	if err := q.findRecent(ctx); err != nil {
+		return err
+	}
 	if err := q.read(ctx); err != nil {
 		return err
 	}
@@ -248,6 +254,9 @@ func (s *seriesSet) Warnings() annotations.Annotations {
 	all := s.querier.notes.annotations(s.querier.calendar)
 	for _, warning := range s.querier.unknownNames() {
 		all.Add(warning)
+	}
+	for metric, nodes := range s.querier.writers {
+		all.Add(writers{metric, nodes})
 	}
 	return all
 }

@@ -13,15 +13,17 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"peerstat/internal/agent"
+	"peerstat/internal/figures/match"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/host/budget"
 	"peerstat/internal/serve/render"
 )
 
 var errUnsafe = errors.New("the result may be short")
 
-// harmless are the doubts that a safe result may have. A large fleet always lacks a few nodes, and coverage bounds how many.
-var harmless = []doubt{owed, dated, short, incomplete, byHour, byMinute, awaited, restarts}
+// harmless are the doubts that a safe result may have. A large fleet always lacks a few nodes, and each row's verdict bounds how many.
+var harmless = []doubt{owed, dated, short, incomplete, absentRegion, byHour, byMinute, awaited, restarts}
 
 // safety is what a safe query demands.
 type safety struct{ minCoverage float64 }
@@ -41,44 +43,61 @@ func (f *form) safety() *safety {
 	return &safety{least}
 }
 
-// hazardIn returns why a safe read of the selection's metrics would be refused some figures, or "".
-func (s *selection) hazardIn(ctx context.Context, r agent.Result, metrics []*summary.Metric) doubt {
-	if s.safe == nil || !s.hasMetrics {
-		return ""
+// verdictOn judges some figures as the HTTP API would for the selection's metrics, regions and matchers.
+func (s *selection) verdictOn(r agent.Result, metrics []*summary.Metric, matchers match.Set) render.Verdict {
+	q := query.Query{Metrics: noMetric, ByRegion: s.byRegion(), Match: matchers}
+	if !s.hasMetrics {
+		return render.Judge(r, q)
 	}
-	q := query.Query{Safe: true, MinCoverage: s.safe.minCoverage, Metrics: slices.Clone(s.metrics()), Regions: s.regions}
+	if q.Regions = s.regions; s.safe == nil {
+		return render.Judge(r, q)
+	}
+	q.Safe, q.MinCoverage = true, s.safe.minCoverage
+	names := slices.Concat(s.metrics(), s.recent)
 	for _, m := range metrics {
-		q.Metrics = append(q.Metrics, m.Name)
+		names = append(names, m.Name)
 	}
-	if len(q.Metrics) == 0 && q.MinCoverage > 0 {
-		return "no node reported a metric that the selector passes"
+	if names != nil {
+		q.Metrics = slices.Compact(slices.Sorted(slices.Values(names)))
 	}
-	if !s.byRegion() {
-		return refusalOf(ctx, r, q)
+	v := render.Judge(r, q)
+	if names == nil && q.MinCoverage > 0 {
+		v.Refusal = "no node reported a metric that the selector passes"
 	}
-	// Each region has series of its own, and a small one can be cut off while the fleet is converged.
-	hazard := doubt("the figures have no region that the selector passes")
-	for _, region := range r.Regions {
-		if !s.passes(regionLabel, region.Name) {
-			continue
-		}
-		var err error
-		if q.Regions, err = with(nil, labels.MustNewMatcher(labels.MatchEqual, regionLabel, region.Name)); err != nil {
-			return doubt(err.Error())
-		}
-		if hazard = refusalOf(ctx, r, q); hazard != "" {
-			return doubt(fmt.Sprintf("in the region %q, %s", region.Name, hazard))
-		}
-	}
-	return hazard
+	return v
 }
 
-func refusalOf(ctx context.Context, r agent.Result, q query.Query) doubt {
-	a, err := render.Build(ctx, r, q)
-	if err != nil {
-		return doubt(err.Error())
+// findRecent gives each selection of a safe query that has a pattern for its metrics the names that it stands for.
+// They are those that pass in its epochs or a little before, so a metric whose writers have all died is missed.
+func (q *querier) findRecent(ctx context.Context) error {
+	if q.safe == nil || q.safe.minCoverage == 0 {
+		return nil
 	}
-	return doubt(a.Reason)
+	lister := &querier{calendar: q.calendar, view: q.view, listing: true, notes: notes{}, claim: q.view.Memory.For(budget.Reading)}
+	defer lister.claim.Release()
+	asker := map[*selection]*selection{}
+	for _, s := range q.those(func(s *selection) bool { return s.hasMetrics && s.metrics() == nil && s.measured.epochs() > 0 }) {
+		names := &selector{naming: naming{summed: true}, quantiles: s.quantiles, limits: s.limits}
+		names.own = slices.DeleteFunc(slices.Clone(s.own), func(m *labels.Matcher) bool { return m.Name == regionLabel })
+		for _, listed := range names.selections(lister) {
+			if listed.section == s.section {
+				listed.needed = span{s.measured.first - q.epochsIn(lookback), s.measured.last}
+				lister.selections, asker[listed] = append(lister.selections, listed), s
+				listed.measured = listed.needed
+			}
+		}
+	}
+	if err := lister.read(ctx); err != nil {
+		return err
+	}
+	for listed, s := range asker {
+		for _, series := range listed.series {
+			if name := series.Get(metricLabel); name != "" {
+				s.recent = append(s.recent, name)
+			}
+		}
+	}
+	return nil
 }
 
 // refusal returns why a safe query that has been evaluated has no result.

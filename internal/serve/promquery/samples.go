@@ -134,15 +134,15 @@ func (s *selection) grownBy(g *grid, t, asOf int64) point {
 	return point{t, at, float64(max(asOf-open, 0)) / float64(end-open)}
 }
 
-// placeRanges gives each step the two ends of its range, which ends with the epoch that stands then.
+// placeRanges gives each step the two ends of its range, which may reach past the newest figures.
 func (s *selection) placeRanges(g *grid) {
 	if g.per = 1; s.caller == "rate" {
 		g.per = float64(s.width) / 1000
 	}
 	hasLate := slices.ContainsFunc(g.frames, func(f *share) bool { return f.timely != nil })
 	for t := range s.times.all() {
-		epoch, fresh := s.shown(t)
-		if from, to := touching(g.frames, s.rangeTo(epoch)); fresh && from < to {
+		epoch := s.rangeEnd(t)
+		if from, to := touching(g.frames, s.rangeTo(epoch)); from < to {
 			g.points = append(g.points, s.grownBy(g, t, s.closeOf(epoch)))
 			g.starts = append(g.starts, s.grownBy(g, t, s.closeOf(epoch)-s.width))
 			if hasLate {

@@ -39,6 +39,8 @@ type selection struct {
 	counted bool
 	// needed is the epochs that its series are found in, and measured those of them that their values are made from.
 	needed, measured span
+	// recent are the metrics that findRecent has found.
+	recent []string
 
 	// known has each family that passes, and in it the place in series of each text of labels that has been seen, or skipped.
 	known  map[string]map[string]int
@@ -94,8 +96,7 @@ func (s *selection) place() {
 	case !fresh || s.times.count() == 0:
 		s.measured = span{last + 1, last}
 	case s.byGrowth:
-		first, _ = s.shown(s.times.first)
-		s.measured, quiet = span{s.rangeTo(first).first, last}, s.epochsIn(lookback)
+		s.measured, quiet = span{s.rangeTo(s.rangeEnd(s.times.first)).first, last}, s.epochsIn(lookback)
 	case s.width > 0:
 		if s.measured = (span{s.behind(first + 1).first, last}); s.seesOnlySteps() || s.counted {
 			quiet = s.epochsIn(lookback)
@@ -111,15 +112,26 @@ func (s *selection) place() {
 	}
 }
 
+// rangeEnd returns the last epoch of a rate's range at a time. That is the one that stands then, unless the time is in the future.
+func (s *selection) rangeEnd(t int64) int64 {
+	if epoch, fresh := s.shown(t); fresh {
+		return epoch
+	}
+	return s.ended(t)
+}
+
 // rangeTo returns the epochs of a rate's range that ends with one. The first may be only partly in it.
 func (s *selection) rangeTo(last int64) span { return span{last + 1 - s.epochsIn(wall(s.width)), last} }
 
-// shows reports whether any of some epochs is the one that stands at one of the selection's times.
-func (s *selection) shows(in span) bool {
-	if in.epochs() == 0 || in.first > s.newest {
+// endsIn reports whether any of some epochs is the rangeEnd of one of the selection's times.
+func (s *selection) endsIn(in span) bool {
+	if in.epochs() == 0 {
 		return false
 	}
-	if in.last >= s.newest {
+	if s.isPending(in.first) {
+		in.first = s.newest + freshEpochs + 1
+	}
+	if in.last == s.newest || s.isPending(in.last) {
 		in.last = s.newest + freshEpochs
 	}
 	return s.times.anyIn(s.closeOf(in.first), s.closeOf(in.last+1))
@@ -151,7 +163,7 @@ func (s *selection) cuts(in span) bool {
 		return false
 	case s.byGrowth: // A range ends in them, or begins in them.
 		whole := int64(wall(s.width) / s.Length)
-		return inside(s.times) || s.shows(span{in.first + whole, in.last + s.rangeTo(0).epochs() - 1})
+		return inside(s.times) || s.endsIn(span{in.first + whole, in.last + s.rangeTo(0).epochs() - 1})
 	case s.width > 0:
 		return true
 	case s.isCounter():

@@ -41,7 +41,7 @@ type selector struct {
 	// own test the labels that the page gives a series, and users those that its writers did.
 	own   []*labels.Matcher
 	users match.Set
-	// regions choose the regions, if those are merged.
+	// regions are the matchers on region. Unless the regions are merged, they are among own too.
 	regions           match.Set
 	merged            []string
 	window            time.Duration
@@ -57,8 +57,10 @@ func newSelector(matchers []*labels.Matcher, around naming) (s *selector, err er
 	for _, m := range s.matchers {
 		s.named = append(s.named, m.Name)
 		switch {
-		case m.Name == regionLabel && slices.Contains(s.merged, regionLabel):
-			s.regions, err = with(s.regions, m)
+		case m.Name == regionLabel:
+			if s.regions, err = with(s.regions, m); !slices.Contains(s.merged, regionLabel) {
+				s.own = append(s.own, m)
+			}
 		case isOwn(m.Name):
 			s.own = append(s.own, ByValue(m))
 		default:

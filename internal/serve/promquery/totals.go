@@ -11,7 +11,6 @@ import (
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/serve/prom"
-	"peerstat/internal/serve/render"
 )
 
 // maxShared is of how many series a selection remembers that they go to another's place, or to none. Any number may pass through a sum.
@@ -61,10 +60,6 @@ func (s *selection) plainParts(r agent.Result, metrics []*summary.Metric) (parts
 }
 
 func (s *selection) addUp(ctx context.Context, r agent.Result, metrics []*summary.Metric, parts []part) (*share, error) {
-	counts, err := render.Build(ctx, r, query.Query{Metrics: noMetric})
-	if err != nil {
-		return nil, err
-	}
 	if s.totals == nil {
 		s.totals = map[partKey]map[summary.Labels]int{}
 	}
@@ -100,6 +95,6 @@ func (s *selection) addUp(ctx context.Context, r agent.Result, metrics []*summar
 			}
 		}
 	}
-	s.judge(ctx, out, r, counts, metrics)
+	s.judge(out, r, metrics, nil)
 	return out, s.charge(ctx, bytes+8*cap(out.values))
 }

@@ -52,7 +52,8 @@ func TestTotalsHaveAllTheirLabelsAndTheirRegionIfItIsNamed(t *testing.T) {
 	}
 	s.want(now, fmt.Sprintf(`sum(%s - %[1]s offset 20m)`, counter), `3600`, restarts)
 	s.want(now, `rate(peerstat_answer_coverage_total[5m]) / rate(peerstat_answer_epochs_total[5m])`, `1`)
-	s.want(now.Add(time.Minute), `rate(`+counter+`[5m])`, ``)
+	s.want(now.Add(time.Minute), `sum(increase(`+counter+`[5m]))`, `720`, unfinished)
+	s.want(now.Add(5*time.Minute), `rate(`+counter+`[5m])`, ``, unfinished)
 }
 
 func TestASteadyRateIsFlatAtAnyStepAndRange(t *testing.T) {

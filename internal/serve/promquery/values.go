@@ -12,6 +12,7 @@ import (
 
 	"peerstat/api"
 	"peerstat/internal/agent"
+	"peerstat/internal/figures/match"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/past"
@@ -86,6 +87,8 @@ func (q *querier) newRow(ctx context.Context, figures agent.Result, selections [
 		metrics := s.metricsOf(figures)
 		if !q.forRule && !q.listing {
 			s.seekLabels(metrics)
+		} else if q.forRule && !s.isCounter() && s.measures(r.span) {
+			s.countWriters(figures, metrics)
 		}
 		if minute := q.MinuteOf(r.first); r.last >= q.oldestLive() && s.uses(q.minutes(minute, minute+1)) {
 			for _, m := range metrics {
@@ -151,7 +154,7 @@ func (s *selection) valuesOf(ctx context.Context, r agent.Result, metrics []*sum
 		bytes += shareBytes + 8*cap(out.timely.values) + shareBytes*len(out.ages)
 	}
 	if s.section != prom.State {
-		s.judge(ctx, out, r, a, metrics)
+		s.judge(out, r, metrics, q.Match)
 		out.doubtIf(prom.IsFolded(a, q), folded)
 	}
 	return out, s.charge(ctx, bytes+8*cap(out.values))
@@ -170,12 +173,17 @@ func (s *selection) visit(subject prom.Subject, out *share, bytes *int) {
 	})
 }
 
-// judge notes what some figures lack, given an answer that was made of them.
-func (s *selection) judge(ctx context.Context, out *share, r agent.Result, a api.Answer, metrics []*summary.Metric) {
+// judge notes what some figures lack, of whose series those that pass some matchers are used.
+func (s *selection) judge(out *share, r agent.Result, metrics []*summary.Metric, matchers match.Set) {
 	out.heard = s.heardIn(r)
-	hazard := s.hazardIn(ctx, r, metrics)
-	out.doubtIf(hazard != "", hazard)
-	out.doubtIf(a.Status == api.Partial || a.Status == api.NotConverged && out.heard != nil, partial)
+	v := s.verdictOn(r, metrics, matchers)
+	a := v.Counts
+	isPartial := a.Status == api.Partial || a.Status == api.NotConverged && out.heard != nil
+	out.doubtIf(s.safe != nil && s.hasMetrics && v.Refusal != "", doubt(v.Refusal))
+	out.doubtIf(isPartial, partial)
+	out.doubtIf(!isPartial && v.RegionsShort, shortRegion)
+	out.doubtIf(v.AbsentRegions != nil, absentRegion)
+	out.doubtIf(s.mixesUnits && slices.ContainsFunc(metrics, func(m *summary.Metric) bool { return m.MixedUnits(matchers) != nil }), mixedUnits)
 	out.doubtIf(s.isOwed(r), owed)
 	out.doubtIf(a.Window == nil && a.Status == api.Converged && a.Covered() < a.Expected, short)
 	out.doubtIf(s.forRule && a.LabelledCounted > 0 && 100*(a.Counted-a.LabelledCounted) >= a.Expected, thin)
@@ -197,7 +205,7 @@ func (q *querier) isOwed(r agent.Result) bool {
 // queryOf returns the parameters of the page that has the selection's series of some metrics.
 func (s *selection) queryOf(r agent.Result, metrics []*summary.Metric) query.Query {
 	q := query.Query{Metrics: slices.Clone(noMetric), Window: s.window, Live: s.live, ByRegion: s.byRegion(), Quantiles: s.quantiles, Limits: s.limits}
-	if s.hasMetrics {
+	if s.hasMetrics && !q.ByRegion {
 		q.Regions = s.regions
 	}
 	if s.isCounter() || s.section == prom.Sums {

@@ -22,9 +22,6 @@ const matchLimit = 2 * time.Second
 
 var errSlowMatch = fmt.Errorf("%w: match takes over %v, so simplify its patterns, or name fewer metrics", query.ErrTooLarge, matchLimit)
 
-// fromNoNode is why figures that count no node are not given. Their zeros would pass for readings.
-const fromNoNode = "the labelled metrics of that epoch were collected from no node"
-
 // head returns what every answer has, figures or not.
 func head(a agent.Answer) api.Answer {
 	return api.Answer{
@@ -88,63 +85,31 @@ func region(r total.Region) api.Region {
 
 // build renders an answer that has a total, and returns its cost.
 func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, error) {
-	// A window may have writes of epochs that count no node, and is then partial.
-	if fewestCounted(r.Figures) == 0 && (r.Window == nil || r.Window.Counted > 0) {
-		return refused(r.Answer, fromNoNode), 0, nil
-	}
-	out := counts(r.Answer, q.RegionCounts)
-	out.RegionsError = r.regionsError
-	of, filled := expectation{nodes: out.Expected}, filledEpochs(r)
-	if r.Window != nil {
-		addWindow(&out, r.Result)
-		setRegions(&out, r.Window.Regions, r.Window.Others, q.RegionCounts)
-		of = expectation{max(out.Expected, r.Window.MostExpected), r.Window.Lowest}
-	}
-	if len(q.Regions) > 0 && q.HeldOnly { // A node holds the regions' counts, and none of their metrics.
-		if r.Total.IsAbridged() {
-			return refused(r.Answer, "this node holds the counts of only some regions: leave out held_only"), 0, nil
-		}
-		if reason := narrowCounts(&out, r.Total.Listed(), q); reason != "" {
-			return refused(r.Answer, reason), 0, nil
-		}
-		if reason := hazard(out, q); reason != "" {
-			return refused(r.Answer, reason), 0, nil
-		}
-		return out, 0, nil
-	}
-	if len(q.Regions) > 0 {
-		if reason := narrow(&r, &out, q); reason != "" {
-			return refused(r.Answer, reason), 0, nil
-		}
-		of = expectation{}
-		for _, region := range r.Regions {
-			of.nodes += max(region.Expected, region.MostExpected)
-		}
-	}
-	figures := selected(r.Figures, q)
 	if q.Match.Steps() > 0 {
 		var cancel context.CancelFunc
 		ctx, q.Match, cancel = limitPatterns(ctx, q.Match)
 		defer cancel()
 	}
-	out.LabelledCounted = labelledCounted(figures, r.Window)
-	if !total.NearlyAll(fewestCounted(figures), out.Expected) {
-		out.Status = api.Partial
+	v := judge(r.Result, q, true)
+	switch {
+	case v.Refusal != "":
+		return refused(r.Answer, v.Refusal), 0, nil
+	case len(q.Regions) > 0 && q.HeldOnly:
+		return v.Counts, 0, nil
 	}
-	if reason := cmp.Or(hazard(out, q), shortfall(out, figures, of, q)); reason != "" {
-		return refused(r.Answer, reason), 0, nil
+	out, figures, b := v.Counts, v.figures, newBuilder(q, r.Window != nil)
+	out.RegionsError, b.filled, b.doubts.absentRegions = r.regionsError, filledEpochs(r), v.AbsentRegions
+	out.Metrics = b.metrics(figures, v.of, figures.Summaries[0].Head, scope{regions: v.regions})
+	if out.Warnings = b.doubts.warnings(q.Match.Labels()); r.caveat != "" {
+		out.Warnings = append(out.Warnings, r.caveat)
 	}
-	b := newBuilder(q, r.Window != nil)
-	b.filled = filled
-	out.Metrics = b.metrics(figures, of, figures.Summaries[0].Head, scope{regions: r.Regions})
-	out.Warnings = b.doubts.warnings(q.Match.Labels())
 	b.named = nil // a node or a region may well lack a label that the fleet has
 	if r.own != nil {
 		own := series.Figures{Summaries: []*summary.Summary{r.own}, Selected: figures.Selected}
 		out.Own = new(b.metrics(own, expectation{nodes: 1}, r.own.Head, scope{own: true}))
 	}
 	if q.ByRegion {
-		for _, part := range b.inOrder(r.Regions, figures) {
+		for _, part := range b.inOrder(v.regions, figures) {
 			part.Figures.Selected = figures.Selected
 			b.addRegion(&out, part)
 		}
@@ -222,67 +187,6 @@ func addWindow(out *api.Answer, r agent.Result) {
 	}
 }
 
-// hazard says why a safe read may not have an answer, or returns "".
-func hazard(a api.Answer, q query.Query) string {
-	switch {
-	case !q.Safe:
-		return ""
-	case a.Window != nil && a.Window.MissingEpochs > 0:
-		return fmt.Sprintf("the read is safe, and the window lacks %d of its %d epochs", a.Window.MissingEpochs, a.Window.Epochs)
-	case a.Status != api.Converged:
-		return fmt.Sprintf("the read is safe, and the answer is partial: it covers %d of the %d nodes that are expected", a.Covered(), a.Expected)
-	case a.Window != nil && a.Window.Unsettled != "":
-		return "the read is safe, and the window is unsettled: " + a.Window.Unsettled
-	}
-	return ""
-}
-
-// shortfall says why an answer is below the query's least coverage, or returns "".
-func shortfall(a api.Answer, figures series.Figures, expected expectation, q query.Query) string {
-	if q.MinCoverage == 0 {
-		return ""
-	}
-	of := "expected"
-	if q.OfCounted {
-		expected, of = expectation{nodes: a.Counted}, "counted"
-	}
-	lowest := map[string]summary.Coverage{} // by name, over its kinds
-	for m := range figures.Metrics() {
-		if m.Kind.IsLate() {
-			continue
-		}
-		share := expected.shareOf(m)
-		if m.MixedUnits(q.Match) != nil {
-			share.Whole = 0
-		}
-		if other, ok := lowest[m.Name]; !ok || coverage(share.Whole, share.Expected) < coverage(other.Whole, other.Expected) {
-			lowest[m.Name] = share
-		}
-	}
-	names := figures.Selected
-	if len(names) == 0 {
-		names = slices.Sorted(maps.Keys(lowest))
-	}
-	below := fmt.Sprintf("coverage is below min_coverage=%g", q.MinCoverage)
-	settled := fmt.Sprintf("gossip has settled, with %d of %d nodes counted", a.Counted, a.Expected)
-	if len(names) == 0 {
-		return fmt.Sprintf("%s: no node reported any metric; %s", below, settled)
-	}
-	for _, name := range names {
-		share := cmp.Or(lowest[name], summary.Coverage{Expected: expected.nodes})
-		if coverage(share.Whole, share.Expected) >= q.MinCoverage {
-			continue
-		}
-		if coverage(share.Whole, a.Counted) >= q.MinCoverage {
-			settled += ": to judge only those, add coverage_of=counted"
-		}
-		return fmt.Sprintf("%s: %.160q comes whole from %d of %d %s nodes; %s", below, name, share.Whole, share.Expected, of, settled)
-	}
-	return ""
-}
-
-func coverage(nodes, of int) float64 { return float64(nodes) / float64(max(of, nodes, 1)) }
-
 // addRegion adds one region's share to an answer.
 func (b *builder) addRegion(out *api.Answer, r node.RegionFigures) {
 	figures := r.Figures
@@ -290,7 +194,7 @@ func (b *builder) addRegion(out *api.Answer, r node.RegionFigures) {
 	if len(figures.Summaries) > 0 {
 		whom = figures.Summaries[0].Head
 	}
-	of, within := expectation{nodes: max(r.Expected, r.MostExpected)}, scope{regions: []node.RegionFigures{r}, part: true}
+	of, within := expectation{nodes: mostExpected(r)}, scope{regions: []node.RegionFigures{r}, part: true}
 	share := api.RegionAnswer{Region: region(r.Region), Metrics: b.metrics(figures, of, whom, within)}
 	// A metric that the fleet's merge dropped has no figure to add up to.
 	keepThoseOf(share.Gauges, out.Gauges)

@@ -98,8 +98,11 @@ func gatherCost(a agent.Answer, q query.Query) int {
 }
 
 // fetch is the agent's Read, on the shared memory that a read of that cost takes. The caller releases that, unless it fails.
-// The node finishes a read whose reader has gone, so the memory stays claimed until it has.
+// The node finishes a read whose reader has gone, so the memory stays claimed until it has, and none is begun without one.
 func (v *View) fetch(ctx context.Context, ask agent.Ask, cost int, limit time.Duration) (reading, error) {
+	if err := ctx.Err(); err != nil && cost > 0 {
+		return reading{}, err
+	}
 	claimed := v.Memory.For(budget.Reading)
 	if err := grow(ctx, claimed, workFactor*cost); err != nil {
 		return reading{}, err

@@ -22,6 +22,7 @@ type key struct {
 	status   node.AnswerStatus
 	final    bool
 	own      bool
+	caveat   string
 	window   windowKey
 	// seriesShards is a chain of the further summaries' identities, which keeps none of them alive.
 	seriesShards any
@@ -42,7 +43,7 @@ type link struct {
 }
 
 func keyOf(r reading, q query.Query) key {
-	k := key{digest: r.Total.Digest, expected: r.Expected, departed: r.Departed, replaced: r.Replaced, status: r.Status, final: r.Final, own: r.own != nil, query: queryKey(q, r.Result)}
+	k := key{digest: r.Total.Digest, expected: r.Expected, departed: r.Departed, replaced: r.Replaced, status: r.Status, final: r.Final, own: r.own != nil, caveat: r.caveat, query: queryKey(q, r.Result)}
 	summaries := r.Figures.Summaries
 	if w := r.Window; w != nil {
 		var waiting string

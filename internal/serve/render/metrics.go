@@ -43,7 +43,7 @@ type builder struct {
 func newBuilder(q query.Query, window bool) *builder {
 	named := slices.Concat(q.Match.Labels(), q.By)
 	slices.Sort(named)
-	return &builder{Query: q, window: window, named: slices.Compact(named), tails: map[summary.Key]*summary.Tail{}}
+	return &builder{Query: q, window: window, named: slices.Compact(named), tails: map[summary.Key]*summary.Tail{}, doubts: doubts{narrowed: window}}
 }
 
 func costOf(kind summary.Kind, q query.Query) int {

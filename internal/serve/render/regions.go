@@ -3,9 +3,9 @@ package render
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"peerstat/api"
+	"peerstat/internal/agent"
 	"peerstat/internal/figures/match"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
@@ -48,58 +48,72 @@ func sharesOf(key summary.Key, regions []node.RegionFigures) map[string]*summary
 	return shares
 }
 
-// narrow leaves in a reading only the regions that pass, and in its answer only their nodes. It returns why there are no figures then, or "".
-func narrow(r *reading, out *api.Answer, q query.Query) (reason string) {
-	rows := make([]total.Region, len(r.Regions))
-	for i, region := range r.Regions {
-		if rows[i] = region.Region; region.Unnamed && len(region.Figures.Summaries) > 1 {
+// narrow leaves only the figures and the nodes of the regions that pass. It returns why there are no figures then, or "".
+func (v *Verdict) narrow(r agent.Result, q query.Query) (reason string) {
+	for _, region := range r.Regions {
+		if region.Unnamed && len(region.Figures.Summaries) > 1 {
 			return fmt.Sprintf("the window has figures of a region whose name was not kept, so it cannot be matched: by=region lists it as %q", region.Name)
 		}
 	}
-	if reason := narrowCounts(out, rows, q); reason != "" {
+	if reason := v.narrowCounts(r.Regions, q); reason != "" {
 		return reason
 	}
-	r.Regions = slices.DeleteFunc(slices.Clone(r.Regions), func(region node.RegionFigures) bool { return !passes(q.Regions, region.Name) })
-	lanes := make([]*summary.Summary, len(r.Figures.Summaries))
+	lanes, isSelected := make([]*summary.Summary, len(r.Figures.Summaries)), summary.Named(v.figures.Selected)
 	for i, fleet := range r.Figures.Summaries {
-		heads := make([]summary.Head, len(r.Regions))
-		for j, region := range r.Regions {
+		heads := make([]summary.Head, len(v.regions))
+		for j, region := range v.regions {
 			heads[j] = headOf(region.Figures, r.Figures, i)
 		}
 		lanes[i] = fleet.Narrowed(heads, func(key summary.Key) (shares []*summary.Metric) {
-			for _, region := range r.Regions {
-				if m, _ := region.Figures.Metric(key.Kind, key.Name); m != nil {
+			for _, region := range v.regions {
+				if m, _ := region.Figures.Metric(key.Kind, key.Name); m != nil && isSelected(key) {
 					shares = append(shares, m)
 				}
 			}
 			return shares
 		})
 	}
-	r.Figures = series.Figures{Summaries: lanes, Selected: r.Figures.Selected}
+	v.figures = series.Figures{Summaries: lanes, Selected: v.figures.Selected}
 
 	whom := lanes[0]
-	out.Feeding, out.Incomplete = &whom.Feeding, whom.Incomplete
+	v.Counts.Feeding, v.Counts.Incomplete = &whom.Feeding, whom.Incomplete
 	if r.Window == nil {
-		out.Fingerprint = fingerprint(whom.Fingerprint)
+		v.Counts.Fingerprint = fingerprint(whom.Fingerprint)
 	}
-	if r.Window == nil && fewestCounted(r.Figures) == 0 {
+	if r.Window == nil && fewestCounted(v.figures) == 0 {
 		return fmt.Sprintf("the figures count no node that passes %.200s", q.Regions)
 	}
 	return ""
 }
 
-// narrowCounts has an answer count only the nodes of the regions that pass. If none does, it says so.
-func narrowCounts(out *api.Answer, all []total.Region, q query.Query) (reason string) {
-	var names []string
-	var rows []total.Region
-	out.Counted, out.Expected, out.Restarting, out.Incomplete, out.Feeding, out.Fingerprint = 0, 0, 0, 0, nil, ""
-	for _, r := range all {
-		if names = append(names, r.Name); passes(q.Regions, r.Name) {
-			rows, out.Counted, out.Expected, out.Restarting = append(rows, r), out.Counted+r.Counted, out.Expected+r.Expected, out.Restarting+r.Idle
-		}
+// narrowHeld is narrowCounts for the regions that a total lists.
+func (v *Verdict) narrowHeld(t *total.Total, q query.Query) (reason string) {
+	if t.IsAbridged() {
+		return "this node holds the counts of only some regions: leave out held_only"
 	}
-	if rows == nil {
+	var all []node.RegionFigures
+	for _, row := range t.Listed() {
+		all = append(all, node.RegionFigures{Region: row})
+	}
+	return v.narrowCounts(all, q)
+}
+
+// narrowCounts counts only the nodes of the regions that pass, and expects those too whose region is not known. If none passes, it says so.
+func (v *Verdict) narrowCounts(all []node.RegionFigures, q query.Query) (reason string) {
+	if v.chooseRegions(all, q.Regions); v.regions == nil {
+		var names []string
+		for _, r := range all {
+			names = append(names, r.Name)
+		}
 		return fmt.Sprintf("no region passes %.200s; the regions are %s", q.Regions, some(names))
+	}
+	var rows []total.Region
+	out := &v.Counts
+	out.Counted, out.Expected, out.Restarting, out.Incomplete, out.Feeding, out.Fingerprint = 0, v.unplaced, 0, 0, nil, ""
+	v.of = expectation{nodes: v.unplaced}
+	for _, r := range v.regions {
+		rows, out.Counted, out.Expected, out.Restarting = append(rows, r.Region), out.Counted+r.Counted, out.Expected+r.Expected, out.Restarting+r.Idle
+		v.of.nodes += mostExpected(r)
 	}
 	if setRegions(out, rows, total.Others{}, q.RegionCounts); !total.NearlyAll(out.Counted, out.Expected) {
 		out.Status = api.Partial

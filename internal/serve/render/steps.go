@@ -22,13 +22,56 @@ func (v *View) closedUntil() time.Duration {
 	return time.Duration(a.Epoch+1) * a.Length
 }
 
+// cutShort is the warning of a step that the history's time does not fill.
+const cutShort = "this step is shorter than the others, since the time that was asked for, or that has passed, ends or starts within it"
+
 // ReadSteps calls each with a page of the settled view for every step of q that has figures, oldest first, until it fails.
 // The page is released afterwards. The error is that one, or one that Read may return.
+//
+// The steps of a query with a start or a month add up to its window, so the first and the last may be cut short. Those are never final.
 func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) error) error {
-	if q.HasLocalSteps() {
-		return v.readLocalSteps(ctx, q, each)
+	now := v.closedUntil()
+	before, after, err := q.Remainders(now)
+	if err != nil {
+		return err
 	}
-	from, to, err := q.Steps(v.closedUntil())
+	if q.Limit > 0 { // It asks for whole steps.
+		before, after = nil, nil
+	}
+	readOne := func(step *query.Query, change func(*reading)) error {
+		if step == nil {
+			return nil
+		}
+		page, err := v.readAs(ctx, *step, change)
+		if errors.Is(err, past.ErrNoEpoch) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		defer page.Release()
+		return each(page)
+	}
+	shorten := func(r *reading) { r.caveat, r.Final = cutShort, false }
+	if q.HasLocalSteps() { // Each is a window of its own, since they differ in length.
+		var steps []query.Query
+		if steps, err = q.LocalSteps(now); err == nil {
+			err = readOne(before, shorten)
+		}
+		for i := 0; i < len(steps) && err == nil; i++ {
+			err = readOne(&steps[i], func(*reading) {})
+		}
+	} else {
+		err = v.readEvenSteps(ctx, q, now, each)
+	}
+	if err != nil {
+		return err
+	}
+	return readOne(after, shorten)
+}
+
+func (v *View) readEvenSteps(ctx context.Context, q query.Query, now time.Duration, each func(Page) error) error {
+	from, to, err := q.Steps(now)
 	if q.After != nil { // No epoch is that late, and the product must not overflow.
 		length := v.agent.Latest().Length
 		from = max(from, (time.Duration(min(*q.After+1, int64(to/length)+1)) * length).Truncate(q.Step))
@@ -44,21 +87,6 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 		defer page.Release()
 		return each(page)
 	})
-}
-
-// readLocalSteps reads each step as a window of its own, since they differ in length.
-func (v *View) readLocalSteps(ctx context.Context, q query.Query, each func(Page) error) error {
-	steps, err := q.LocalSteps(v.closedUntil())
-	for i := 0; i < len(steps) && err == nil; i++ {
-		var page Page
-		if page, err = v.Read(ctx, steps[i]); err == nil {
-			err = each(page)
-			page.Release()
-		} else if errors.Is(err, past.ErrNoEpoch) {
-			err = nil
-		}
-	}
-	return err
 }
 
 func (v *View) readSteps(ctx context.Context, q query.Query, from, to time.Duration, each func(reading) error) (err error) {

@@ -79,6 +79,8 @@ type reading struct {
 	own *summary.Summary
 	// regionsError says why the breakdown that was asked for is missing.
 	regionsError string
+	// caveat says how the time that was read differs from what the query suggests.
+	caveat string
 	// claimed is the shared memory that the figures were read on, if any.
 	claimed *budget.Claim
 }
@@ -190,10 +192,20 @@ func (v *View) gatherAndUse(ctx context.Context, q query.Query, ask agent.Ask, a
 }
 
 // Read returns the page that q asks for. Its error is an *UnavailableError, or one that Query may return.
-func (v *View) Read(ctx context.Context, q query.Query) (page Page, err error) {
+func (v *View) Read(ctx context.Context, q query.Query) (Page, error) {
+	return v.readAs(ctx, q, func(r *reading) {
+		if q.Start != nil || q.End != nil {
+			r.caveat = q.Rounded(v.closedUntil())
+		}
+	})
+}
+
+// readAs is Read with a change to what has been read.
+func (v *View) readAs(ctx context.Context, q query.Query, change func(*reading)) (page Page, err error) {
 	ctx, cancel := context.WithTimeout(ctx, wholeLimit)
 	defer cancel()
 	err = v.read(ctx, q, func(r reading) (err error) {
+		change(&r)
 		page, err = v.render(ctx, r, q)
 		return err
 	})

@@ -19,6 +19,8 @@ type doubts struct {
 	lacking map[string][]string
 	// labels are those that the lacking metrics do have.
 	labels map[string]bool
+	// narrowed is set if the figures may have been read with only the labels that the query names.
+	narrowed bool
 	// metrics is how many have readings.
 	metrics int
 	// folded are the metrics that are sorted by a quantile and have readings in no group.
@@ -29,6 +31,8 @@ type doubts struct {
 	mixed []string
 	// shared are the metrics of which several nodes took one process's readings.
 	shared []string
+	// absentRegions are as in a Verdict.
+	absentRegions []string
 }
 
 func (d *doubts) noteUnits(metric string, units []string) {
@@ -66,6 +70,8 @@ func (d *doubts) absentLabels(m *summary.Metric, named []string) (absent []strin
 func (d *doubts) warnings(matched []string) (list []string) {
 	for _, label := range slices.Sorted(maps.Keys(d.lacking)) {
 		switch metrics := d.lacking[label]; {
+		case len(metrics) == d.metrics && d.narrowed:
+			list = append(list, fmt.Sprintf("no series has the label %q; /v1/names lists those that there are", label))
 		case len(metrics) == d.metrics && len(d.labels) == 0:
 			list = append(list, fmt.Sprintf("no series has the label %q, or any other", label))
 		case len(metrics) == d.metrics:
@@ -76,6 +82,9 @@ func (d *doubts) warnings(matched []string) (list []string) {
 	}
 	if len(d.lacking[summary.NodeLabel]) == d.metrics && d.metrics > 0 {
 		list = append(list, "without that label, by=node names nodes only for gauges, distributions and histograms, and with no other label in by or match")
+	}
+	if len(d.absentRegions) > 0 {
+		list = append(list, "the fleet has no node in "+some(d.absentRegions))
 	}
 	if len(d.folded) > 0 {
 		list = append(list, fmt.Sprintf(

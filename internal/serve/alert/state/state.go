@@ -38,6 +38,8 @@ type Alert struct {
 	Sight uint32 `json:",omitzero"`
 	// Patchy is set if the figures have been so whenever the rule has held.
 	Patchy bool `json:",omitzero"`
+	// Writers is the Outcome's at Seen, but rises only slowly, since some metrics come from other nodes in every epoch.
+	Writers int `json:",omitzero"`
 	// Receivers must be told what was so at Due. Told has the last epoch of which each was.
 	Due  int64            `json:",omitzero"`
 	Told map[uint32]int64 `json:",omitempty"`
@@ -124,6 +126,8 @@ type Outcome struct {
 	Short, Blind, Failed bool
 	// Patchy says that some of the counted nodes have lost input. In some fleets that is always so.
 	Patchy bool
+	// Metrics is how many it has readings of, apart from counters, and Writers adds up the nodes that reported each.
+	Metrics, Writers int
 }
 
 // Apply takes the outcomes of all the rules that have one id. Their alerts go on while any of them would keep them.
@@ -133,7 +137,7 @@ func (s *State) Apply(rule uint32, side Side, outcomes ...Outcome) {
 	for _, o := range outcomes {
 		all.For, all.KeepFiringFor, all.Reach = max(all.For, o.For), max(all.KeepFiringFor, o.KeepFiringFor), max(all.Reach, o.Reach)
 		all.Short, all.Blind, all.Failed = all.Short || o.Short, all.Blind || o.Blind, all.Failed || o.Failed
-		all.Patchy = all.Patchy || o.Patchy
+		all.Patchy, all.Metrics, all.Writers = all.Patchy || o.Patchy, all.Metrics+o.Metrics, all.Writers+o.Writers
 		for _, found := range o.Holds {
 			found.Rule, found.Active, found.LeastCut, found.Patchy = rule, s.Epoch, side.Cut, true
 			key := found.Key()
@@ -145,6 +149,9 @@ func (s *State) Apply(rule uint32, side Side, outcomes ...Outcome) {
 		}
 	}
 	for key, a := range s.Open {
+		if holding[key] != nil {
+			a.Writers = min(all.Writers, cmp.Or(a.Writers, all.Writers)+1+all.Writers/100)
+		}
 		switch {
 		case holding[key] != nil && a.Fired == 0 && len(outcomes) > 1:
 			a.Since = holding[key]
@@ -200,7 +207,9 @@ func (s *State) inDoubt(a *Alert, o Outcome, side Side) bool {
 		counted = 0
 	}
 	lost := side.Lost(counted, s.Epoch-o.Reach)
-	return o.Blind || o.Short || o.Patchy && !a.Patchy || 100*max(lost, side.Missing-a.Missing, side.Cut-a.LeastCut) >= side.Expected
+	silenced := a.Writers - o.Writers - max(o.Metrics, 1)*max(a.MostNodes-side.Nodes, 0) // Nodes that have gone count as lost, unless they were retired.
+	return o.Blind || o.Short || o.Patchy && !a.Patchy || silenced > 0 && 100*silenced >= a.Writers ||
+		100*max(lost, side.Missing-a.Missing, side.Cut-a.LeastCut) >= side.Expected
 }
 
 // Adopt takes a firing alert that its own senders can no longer answer for, unless the state knows better.
@@ -248,6 +257,7 @@ func (s *State) Merge(other *State) (knewMore bool) {
 			mine.Active, mine.Fired, mine.LeastCut = min(mine.Active, theirs.Active), min(mine.Fired, theirs.Fired), min(mine.LeastCut, theirs.LeastCut)
 			if theirs.Seen > mine.Seen {
 				mine.Seen, mine.Lapsed, mine.Nodes, mine.Missing, mine.Sight = theirs.Seen, theirs.Lapsed, theirs.Nodes, theirs.Missing, theirs.Sight
+				mine.Writers = theirs.Writers
 			}
 			mine.Due, mine.MostNodes = max(mine.Due, theirs.Due), max(mine.MostNodes, theirs.MostNodes)
 			mine.Patchy = mine.Patchy && theirs.Patchy
