@@ -55,36 +55,47 @@ type receiver struct {
 type request struct {
 	body   []byte
 	alerts []*state.Alert
+	// said has, by their labels, whether it says that each fires.
+	said map[uint64]bool
 }
 
-// requests returns what the sender in that place owes the receiver. A request has all of its group's firing alerts.
-func (r receiver) requests(c calendar, s *state.State, place int) (due []request) {
-	groups, owed := map[string][]*state.Alert{}, map[string]bool{}
-	firing := map[uint64]bool{} // Receivers know an alert by its labels alone.
+// firingIn returns, by their labels, which of a state's alerts fire. Receivers know an alert by its labels alone.
+func firingIn(s *state.State) map[uint64]bool {
+	firing := map[uint64]bool{}
 	for key, a := range s.Open {
 		firing[key.Labels] = firing[key.Labels] || a.Firing()
 	}
+	return firing
+}
+
+// nextRequest returns one of those that the sender in that place owes the receiver, or nil. It has all of its group's firing alerts.
+// The alerts with outdated labels are owed at once, whoever else has told of them.
+func (r receiver) nextRequest(c calendar, s *state.State, place int, outdated map[uint64]bool) *request {
+	groups, owed, firing := map[string][]*state.Alert{}, map[string]bool{}, firingIn(s)
 	for _, a := range s.All() {
-		from := a.Due
+		from, labels := a.Due, a.Key().Labels
 		switch told := a.Told[r.id]; {
-		case a.Fired == 0 || a.Quiet || a.Resolved != 0 && (told >= a.Due || firing[a.Key().Labels]):
+		case a.Fired == 0 || a.Quiet || a.Resolved != 0 && (told >= a.Due && !outdated[labels] || firing[labels]):
 			continue
 		case told >= a.Due:
 			from = told + c.epochs(r.repeat)
 		}
 		group := a.Labels[r.groupBy]
 		groups[group] = append(groups[group], a)
-		if s.Epoch >= max(from, a.Heard)+int64(place)*turn {
+		if outdated[labels] || s.Epoch >= max(from, a.Heard)+int64(place)*turn {
 			owed[group] = true
 		}
 	}
 	for group := range owed { // in no fixed order, so that a request that always fails holds up no other
-		alerts := groups[group]
-		slices.SortFunc(alerts, func(a, b *state.Alert) int { return cmp.Compare(a.Key().Labels, b.Key().Labels) })
-		body, _ := json.Marshal(r.body(c, alerts)) // Text and times cannot fail.
-		due = append(due, request{body, alerts})
+		next := &request{alerts: groups[group], said: map[uint64]bool{}}
+		slices.SortFunc(next.alerts, func(a, b *state.Alert) int { return cmp.Compare(a.Key().Labels, b.Key().Labels) })
+		for _, a := range next.alerts {
+			next.said[a.Key().Labels] = a.Firing()
+		}
+		next.body, _ = json.Marshal(r.body(c, next.alerts)) // Text and times cannot fail.
+		return next
 	}
-	return due
+	return nil
 }
 
 // client follows no redirect, since most turn a POST into a GET that seems to succeed.

@@ -71,13 +71,15 @@ type outbox struct {
 	busy     bool
 	failures int
 	err      error
+	// outdated has the labels of the alerts that changed while a request told of them. It may have arrived after another sender's news.
+	outdated map[uint64]bool
 }
 
-// delivery is what a receiver has taken of an epoch's requests, and why not the rest.
+// delivery is a request that was made in an epoch, and why the receiver has not taken it.
 type delivery struct {
-	to    uint32
+	*request
+	to    receiver
 	epoch int64
-	told  []*state.Alert
 	err   error
 }
 
@@ -230,46 +232,57 @@ func (s *sender) readsOwnCut(r *rule) bool {
 func (s *sender) send(ctx context.Context) {
 	for _, r := range s.config.receivers {
 		if s.outboxes[r.id] == nil {
-			s.outboxes[r.id] = &outbox{}
+			s.outboxes[r.id] = &outbox{outdated: map[uint64]bool{}}
 		}
-		box := s.outboxes[r.id]
-		if box.busy {
-			continue
+		if !s.outboxes[r.id].busy {
+			s.sendNext(ctx, r)
 		}
-		requests, d := r.requests(s.calendar, s.alerts, s.place), delivery{to: r.id, epoch: s.alerts.Epoch}
-		if box.busy = len(requests) > 0; !box.busy {
-			box.err = nil // Another sender may have got through.
-			continue
-		}
-		go func() {
-			for _, req := range requests {
-				if d.err = r.post(ctx, req.body); d.err != nil {
-					break
-				}
-				d.told = append(d.told, req.alerts...)
-			}
-			select {
-			case s.deliveries <- d:
-			case <-ctx.Done():
-			}
-		}()
 	}
 }
 
-func (s *sender) delivered(d delivery) {
-	box := s.outboxes[d.to]
+// sendNext starts one request. Each is made from the state as it is by then, so a slow receiver is not sent old news.
+func (s *sender) sendNext(ctx context.Context, r receiver) {
+	box := s.outboxes[r.id]
+	d := delivery{request: r.nextRequest(s.calendar, s.alerts, s.place, box.outdated), to: r, epoch: s.alerts.Epoch}
+	if box.busy = d.request != nil; !box.busy {
+		box.err = nil // Another sender may have got through.
+		clear(box.outdated)
+		return
+	}
+	go func() {
+		d.err = r.post(ctx, d.body)
+		select {
+		case s.deliveries <- d:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+func (s *sender) delivered(ctx context.Context, d delivery) {
+	box := s.outboxes[d.to.id]
 	if box == nil {
 		return
 	}
-	for _, a := range d.told {
-		a.Tell(d.to, d.epoch)
+	defer s.publish()
+	firing := firingIn(s.alerts)
+	for labels, fires := range d.said {
+		if fires != firing[labels] { // A request that has failed may have arrived all the same.
+			box.outdated[labels] = true
+		} else if d.err == nil {
+			delete(box.outdated, labels)
+		}
 	}
-	if box.busy, box.err = false, d.err; d.err == nil {
-		box.failures = 0
-	} else if box.failures++; box.failures >= maxFailures {
-		s.handicapUntil = s.seen + max(s.epochs(handicapFor), memoryEpochs)
+	if box.busy, box.err = false, d.err; d.err != nil {
+		if box.failures++; box.failures >= maxFailures {
+			s.handicapUntil = s.seen + max(s.epochs(handicapFor), memoryEpochs)
+		}
+		return
 	}
-	s.publish()
+	box.failures = 0
+	for _, a := range d.alerts {
+		a.Tell(d.to.id, d.epoch)
+	}
+	s.sendNext(ctx, d.to)
 }
 
 func (s *sender) standDown() {

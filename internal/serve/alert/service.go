@@ -89,7 +89,7 @@ func (s *Service) Run(ctx context.Context) {
 		case c := <-s.configs:
 			sender.use(c)
 		case d := <-sender.deliveries:
-			sender.delivered(d)
+			sender.delivered(ctx, d)
 		case <-look:
 			sender.step(ctx)
 			look = nil

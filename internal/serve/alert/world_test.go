@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,12 +49,16 @@ type world struct {
 	posts   int
 	header  http.Header
 	sending *machine
+	// gate, if it is set, is sent to by the next request, which then waits until it is closed.
+	gate atomic.Pointer[chan struct{}]
 }
 
 type machine struct {
 	*sender
 	region, side  string
 	down, blocked bool
+	// waiting ones go on with their requests under way.
+	waiting bool
 	// mute machines get their side's total and are not in it.
 	mute bool
 	// idle ones have just started, and sit the epoch out.
@@ -93,6 +98,10 @@ func (w *world) config(rules string) *Config {
 }
 
 func (w *world) ServeHTTP(reply http.ResponseWriter, r *http.Request) {
+	if gate := w.gate.Swap(nil); gate != nil {
+		*gate <- struct{}{}
+		<-*gate
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var m hookMessage
@@ -166,8 +175,8 @@ func (w *world) step(m *machine) {
 		m.disk = <-m.toSave
 	}
 	for _, box := range m.outboxes {
-		for box.busy {
-			m.delivered(<-m.deliveries)
+		for box.busy && !m.waiting {
+			m.delivered(w.Context(), <-m.deliveries)
 		}
 	}
 }

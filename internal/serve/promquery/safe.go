@@ -90,6 +90,9 @@ func (q *querier) findRecent(ctx context.Context) error {
 	if err := lister.read(ctx); err != nil {
 		return err
 	}
+	if in, failed := lister.notes[unsettled]; failed {
+		q.notes.add(unsettled, in)
+	}
 	for listed, s := range asker {
 		for _, series := range listed.series {
 			if name := series.Get(metricLabel); name != "" {

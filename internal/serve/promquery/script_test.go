@@ -56,6 +56,8 @@ type script struct {
 	// historyGone and replicasGone make reads fail. Those of single epochs do so only by region.
 	historyGone  bool
 	replicasGone span
+	// standInsBefore is a time since 1970. Reads of the history before it fail, as those before the fleet began do just after a cut.
+	standInsBefore time.Duration
 	// behind are the epochs whose nodes the settled view counts, and whose figures it is still owed.
 	behind span
 	// away are the epochs for which a node that is no longer expected may have writes.
@@ -159,7 +161,7 @@ func (s *script) Read(_ context.Context, ask agent.Ask) (r agent.Result, _ error
 		r = s.figures(*ask.Epoch, false)
 		r.Figures.Selected = ask.Metrics
 		return r, nil
-	case s.historyGone:
+	case s.historyGone || ask.End-ask.Window < s.standInsBefore:
 		return r, settle.ErrUnreached
 	}
 	for from := ask.End - ask.Window; from < ask.End; from += ask.Step {

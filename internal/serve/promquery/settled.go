@@ -22,6 +22,8 @@ const (
 type run struct {
 	from, to, step int64
 	selections     []*selection
+	// optional is set if its rows can only add series whose value is 0, so that a query does not fail for want of them.
+	optional bool
 }
 
 // readSettled reads the minutes before the newest epoch's.
@@ -29,7 +31,12 @@ func (q *querier) readSettled(ctx context.Context, needed span) error {
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(runsAtOnce)
 	for _, r := range slices.Backward(q.planSettled(needed)) {
-		reads.Go(func() error { return q.readRun(ctx, r) })
+		reads.Go(func() error {
+			if err := q.readRun(ctx, r); !r.optional || !isUnavailable(err) {
+				return err
+			}
+			return nil
+		})
 	}
 	return reads.Wait()
 }
@@ -69,11 +76,12 @@ func (q *querier) planSettled(needed span) (runs []run) {
 		selections := q.those(func(s *selection) bool {
 			return s.needed.epochs() > 0 && q.MinuteOf(s.needed.first) < from+step && from <= q.MinuteOf(s.needed.last)
 		})
-		if n := len(runs) - 1; n >= 0 && runs[n].to == from && runs[n].step == step && slices.Equal(runs[n].selections, selections) &&
+		optional := !slices.ContainsFunc(selections, func(s *selection) bool { return s.counted || q.MinuteOf(s.measured.first) < from+step })
+		if n := len(runs) - 1; n >= 0 && runs[n].to == from && runs[n].step == step && runs[n].optional == optional && slices.Equal(runs[n].selections, selections) &&
 			(q.listing || from-runs[n].from < maxRun*step) {
 			runs[n].to += step
 		} else if len(selections) > 0 {
-			runs = append(runs, run{from, from + step, step, selections})
+			runs = append(runs, run{from, from + step, step, selections, optional})
 		}
 	}
 	return runs

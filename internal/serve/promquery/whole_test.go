@@ -78,3 +78,14 @@ func TestARuleIsToldHowManyNodesItsReadingsComeFrom(t *testing.T) {
 		}
 	}
 }
+
+func TestASafeRateNeedsOnlyTheHistoryOfItsRange(t *testing.T) {
+	s := newScript(t, steady)
+	s.prefix, s.standInsBefore = safePrefix, epochs.Open(ago(150*time.Second))
+	s.want(now, `sum(rate(`+counter+`[2m]))`, `3`)
+	for _, query := range []string{`sum(rate(` + counter + `[3m]))`, `count(rate(` + counter + `[2m]))`, `sum(rate(peerstat_fleet_total{metric=~"req.*"}[2m]))`} {
+		if r := s.get("query", "query", query, "time", stamp(now)); r.Code != http.StatusServiceUnavailable {
+			t.Errorf("%s gives %s", query, r.Data)
+		}
+	}
+}
