@@ -74,3 +74,19 @@ func TestAWindowByRegionCoversOnlyTheRegionsWhoseRowsItHas(t *testing.T) {
 		t.Errorf("two nodes' figures have the coverage %+v, in %+v", lowest, r.Window)
 	}
 }
+
+func TestAWindowByRegionHasTheFirstEpochsOfALargeMetric(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	const last = 62
+	f := newFleet(t, scenario.Options{Seed: 1, Nodes: 6, Layout: scenario.Equal}, oneSeriesShard)
+	f.routesIn = func(int64) int { return 900 }
+	f.after(last, 5*time.Second)
+	for _, byRegion := range []bool{false, true} {
+		r, err := f.read(0, last, node.Ask{Window: 10 * time.Minute, Metrics: []string{"hits0"}, ByRegion: byRegion})
+		testtool.Must(t, err)
+		if r.Window.MissingEpochs > 0 {
+			t.Errorf("the window lacks %d epochs (by region: %v)", r.Window.MissingEpochs, byRegion)
+		}
+	}
+}

@@ -2,10 +2,8 @@ package past_test
 
 import (
 	"testing"
-	"time"
 
 	"peerstat/internal/protocol/node"
-	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
@@ -32,27 +30,6 @@ func TestAnEpochsBreakdownOutlivesItsReplicas(t *testing.T) {
 		}
 		if _, err := f.read(0, epoch, node.Ask{ByRegion: true}); err != nil {
 			t.Errorf("the breakdown is lost: %v", err)
-		}
-	})
-}
-
-func TestAWindowByRegionHasTheFirstEpochsOfALargeMetric(t *testing.T) {
-	testtool.Long(t)
-	t.Parallel()
-	known.Bug(t, "A window by region can lack epochs of a large labelled metric", `the window by region lacks`, func(t *testing.T) {
-		const last = 62
-		f := newFleet(t, scenario.Options{Seed: 1, Nodes: 6, Layout: scenario.Equal}, oneSeriesShard)
-		f.routesIn = func(int64) int { return 900 }
-		f.after(last, 5*time.Second)
-		ask := node.Ask{Window: 10 * time.Minute, Metrics: []string{"hits0"}}
-		if r, err := f.read(0, last, ask); err != nil || r.Window.MissingEpochs > 0 {
-			known.Errorf(t, "the fleet's window is %+v: %v", r.Window, err)
-		}
-		ask.ByRegion = true
-		r, err := f.read(0, last, ask)
-		testtool.Must(t, err)
-		if r.Window.MissingEpochs > 0 {
-			t.Errorf("the window by region lacks %d epochs", r.Window.MissingEpochs)
 		}
 	})
 }

@@ -134,7 +134,7 @@ func (sv *Service) replace(id ident.ID) {
 func (sv *Service) placeAgain() {
 	left := maxReplaced
 	for _, r := range slices.Backward(sv.store.sorted()) {
-		kept := r.tier != cached && r.tier != pending
+		kept := r.tier != cached && r.tier != pending && r.tier != spare
 		if left > 0 && kept && r.lacksPartners() && len(r.partners)+1 < sv.Roster.Fleet() && r.placeAt <= sv.Now.Mono && sv.repairable(r) {
 			left--
 			sv.place(r)

@@ -20,6 +20,8 @@ const (
 	shardFigures
 	// cached is what has been fetched for this node's own users, or cut down for others.
 	cached
+	// spare is what shardRegions has had to drop while windows may still want it. It is served, but not handed on or repaired.
+	spare
 	tiers
 )
 
@@ -56,17 +58,36 @@ func (s *store) put(r *record) *record {
 		s.records = map[key]*record{}
 	}
 	s.records[r.key] = r
-	used, limit := &s.used[r.tier], budgets[r.tier]
-	*used += r.size()
-	if *used > limit {
-		// Making more room than is needed spares a sort at each put.
-		for _, old := range s.sorted() {
-			if old != r && old.tier == r.tier && *used > limit-limit/16 {
-				s.remove(old)
-			}
+	s.used[r.tier] += r.size()
+	s.trim(r.tier, r)
+	s.trim(spare, r)
+	return r
+}
+
+// budget returns the bytes that a tier may have. Spare records take only room that others leave.
+func (s *store) budget(t tier) int {
+	if t == spare {
+		return max(budgets[headlineRegions]+budgets[shardFigures]-s.used[headlineRegions]-s.used[shardFigures], 0)
+	}
+	return budgets[t]
+}
+
+// trim brings a tier within its budget, and keeps the newest record.
+func (s *store) trim(t tier, newest *record) {
+	limit := s.budget(t)
+	if s.used[t] <= limit {
+		return
+	}
+	// Making more room than is needed spares a sort at each put.
+	for _, old := range s.sorted() {
+		if old == newest || old.tier != t || s.used[t] <= limit-limit/16 {
+			continue
+		}
+		if s.remove(old); t == shardRegions {
+			s.records[old.key] = &record{key: old.key, pieces: old.pieces, tier: spare}
+			s.used[spare] += s.records[old.key].size()
 		}
 	}
-	return r
 }
 
 func (s *store) remove(r *record) {
@@ -74,13 +95,13 @@ func (s *store) remove(r *record) {
 	delete(s.records, r.key)
 }
 
-// shedSingles drops shards' single epochs from before a given one, the oldest first, while their tier has over singlesRoom.
+// shedSingles drops shards' single epochs from before a given one: the spare ones, and the oldest figures while their tier has over singlesRoom.
 func (s *store) shedSingles(before int64) {
-	if s.used[shardFigures] <= singlesRoom {
+	if s.used[shardFigures] <= singlesRoom && s.used[spare] == 0 {
 		return
 	}
 	for _, r := range s.sorted() {
-		if r.tier == shardFigures && r.epoch < before && s.used[shardFigures] > singlesRoom {
+		if r.epoch < before && (r.tier == spare || r.tier == shardFigures && s.used[shardFigures] > singlesRoom) {
 			s.remove(r)
 		}
 	}
@@ -146,9 +167,9 @@ func (sv *Service) Keep(q Query, pieces [][]byte) {
 	sv.placeSoon(sv.hold(q.key(), pieces, sv.sitesOf(q.Total, q.key())))
 }
 
-// current reports whether a record is stored, and of the total that its lane has ended on or may yet.
+// current reports whether a record is looked after, and of the total that its lane has ended on or may yet.
 func (sv *Service) current(r *record) bool {
-	return sv.store.records[r.key] == r && !sv.overtaken(r)
+	return sv.store.records[r.key] == r && r.tier != spare && !sv.overtaken(r)
 }
 
 // overtaken reports whether a better version of a breakdown has taken its place. After a stop a headline may be
