@@ -5,6 +5,7 @@ package httpapi
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"peerstat/internal/agent"
@@ -15,6 +16,8 @@ import (
 const (
 	// missedWait is how long a stream tries for the answers of missed epochs.
 	missedWait = 3 * time.Second
+	// missedTries is how often it tries for each, once with every new answer.
+	missedTries = 30
 	// maxMissed is an hour of the usual epochs. A longer gap is more likely a step of the clock.
 	maxMissed = 360
 	// inFlight is how many epochs' results may come out of order.
@@ -64,6 +67,8 @@ type missedEpochs struct {
 	// waiting are yet to be fetched, and owed are those of which the feed has told nothing since.
 	waiting []int64
 	owed    map[int64]debt
+	// failures counts the tries for each epoch that has yet to be read.
+	failures map[int64]int
 	// fetched brings the pages of the fetch under way. It is nil if there is none.
 	fetched chan *missedPage
 }
@@ -91,6 +96,13 @@ func (m *missedEpochs) add(epochs ...int64) {
 
 // recheck has an epoch that has been told read once more.
 func (m *missedEpochs) recheck(epoch int64) { m.owe(epoch, owesRevision) }
+
+// retry has the epochs that could not be read tried again, since a new answer shows that peers are within reach.
+func (m *missedEpochs) retry() {
+	for _, epoch := range slices.Sorted(maps.Keys(m.failures)) {
+		m.recheck(epoch)
+	}
+}
 
 func (m *missedEpochs) owe(epoch int64, d debt) {
 	if m.owed[epoch] == owesNothing {
@@ -128,6 +140,9 @@ func (m *missedEpochs) take(p *missedPage) bool {
 		return false
 	}
 	isRead := p.page.HasFigures() || p.page.Final()
+	if m.failures[p.epoch]++; isRead || m.owed[p.epoch] == owesNothing || m.failures[p.epoch] >= missedTries {
+		delete(m.failures, p.epoch)
+	}
 	owed := m.owed[p.epoch] == owesEvent || m.owed[p.epoch] == owesRevision && isRead
 	if delete(m.owed, p.epoch); !owed {
 		p.page.Release()

@@ -18,7 +18,6 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/serve/render"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 func TestOnlyEpochsThatEndedUnheardArePassedOver(t *testing.T) {
@@ -187,20 +186,33 @@ func (r refilled) Read(context.Context, agent.Ask) (agent.Result, error) {
 }
 
 func TestAMissedEpochIsToldOnceItCanBeFetched(t *testing.T) {
-	known.Bug(t, "After a pause, a stream's last event for an epoch may not be final", "ends on no figures", func(t *testing.T) {
-		var missed agent.Result
-		missed.Epoch = time.Now().Unix() - 100
-		running := serve(t).agent
-		s := &Server{agent: running, view: render.NewView(refilled{running, resultOf(t, missed.Epoch, 7, 0), new(atomic.Int32)})}
-		feed := make(chan agent.Result, 2)
-		feed <- missed
-		later := sync.OnceFunc(func() {
-			feed <- resultOf(t, missed.Epoch+1, 1, 0)
-			close(feed)
-		})
-		w := firstEvent{httptest.NewRecorder(), later}
-		if s.stream(t.Context(), w, query.Query{}, missed.Epoch-1, feed); !strings.Contains(w.Body.String(), `"sum":7`) {
-			t.Errorf("the missed epoch ends on no figures:\n%s", w.Body)
-		}
+	t.Parallel()
+	var missed agent.Result
+	missed.Epoch = time.Now().Unix() - 100
+	running := serve(t).agent
+	s := &Server{agent: running, view: render.NewView(refilled{running, resultOf(t, missed.Epoch, 7, 0), new(atomic.Int32)})}
+	feed := make(chan agent.Result, 2)
+	feed <- missed
+	later := sync.OnceFunc(func() {
+		feed <- resultOf(t, missed.Epoch+1, 1, 0)
+		close(feed)
 	})
+	w := firstEvent{httptest.NewRecorder(), later}
+	if s.stream(t.Context(), w, query.Query{}, missed.Epoch-1, feed); !strings.Contains(w.Body.String(), `"sum":7`) {
+		t.Errorf("the missed epoch ends on no figures:\n%s", w.Body)
+	}
+}
+
+func TestANewStreamIsNotToldOfAnEpochBeforeTheLatest(t *testing.T) {
+	t.Parallel()
+	running, latest := serve(t).agent, time.Now().Unix()-100
+	feed, w := make(chan agent.Result, 3), httptest.NewRecorder()
+	for _, epoch := range []int64{latest, latest - 1, latest + 1} {
+		feed <- resultOf(t, epoch, 1, 0)
+	}
+	close(feed)
+	(&Server{agent: running, view: render.NewView(running)}).stream(t.Context(), w, query.Query{}, latest, feed)
+	if events := w.Body.String(); strings.Count(events, "data: ") != 2 || strings.Contains(events, fmt.Sprint(latest-1)) {
+		t.Errorf("a stream that began after epoch %d has:\n%s", latest, events)
+	}
 }

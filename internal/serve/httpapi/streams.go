@@ -56,7 +56,7 @@ func (s *Server) stream(ctx context.Context, w http.ResponseWriter, q query.Quer
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heard := heardEpochs{upTo: latest, vouched: latest, beyond: map[int64]bool{}}
-	missed := missedEpochs{server: s, query: q, owed: map[int64]debt{}}
+	missed := missedEpochs{server: s, query: q, owed: map[int64]debt{}, failures: map[int64]int{}}
 	beats := time.NewTicker(heartbeat)
 	defer beats.Stop()
 	beat := func() error {
@@ -94,10 +94,14 @@ func (s *Server) stream(ctx context.Context, w http.ResponseWriter, q query.Quer
 			}
 			missed.add(heard.passedOver(result)...)
 			switch {
+			case result.Epoch == latest-1 && heard.upTo == latest: // It is still in flight, but from before the stream.
 			case s.view.MayYetHave(result):
 				missed.add(result.Epoch)
 			case !result.Repeat:
 				delete(missed.owed, result.Epoch)
+				if delete(missed.failures, result.Epoch); result.Total != nil {
+					missed.retry()
+				}
 				err = tell(result.Epoch, s.event(ctx, result, q))
 			case q.Window > 0 && told.has(result.Epoch): // Its earlier epochs may have been revised or fetched since.
 				missed.recheck(result.Epoch)

@@ -138,7 +138,7 @@ func (v *Verdict) hazard(q query.Query) string {
 	switch a := v.Counts; {
 	case !q.Safe:
 	case a.Window != nil && a.Window.MissingEpochs > 0:
-		return fmt.Sprintf("the read is safe, and the window lacks %d of its %d epochs, in which no node is counted", a.Window.MissingEpochs, a.Window.Epochs)
+		return fmt.Sprintf("the read is safe, and the window lacks %d of its %d epochs", a.Window.MissingEpochs, a.Window.Epochs)
 	case a.Status != api.Converged:
 		return fmt.Sprintf("the read is safe, and the answer is partial: it covers %d of the %d nodes that are expected", a.Covered(), a.Expected)
 	case a.Window != nil && a.Window.Unsettled != "":
@@ -153,7 +153,9 @@ func (v *Verdict) shortfall(q query.Query) string {
 	if len(names) == 0 {
 		names = slices.Sorted(maps.Keys(lowestShares(v.figures, v.of, q.Match)))
 	}
-	switch {
+	switch w := v.Counts.Window; {
+	case w != nil && coverage(w.Epochs-w.MissingEpochs, w.Epochs) < q.MinCoverage && !q.OfCounted: // A metric's coverage is that of the other epochs.
+		return below + fmt.Sprintf("the window lacks %d of its %d epochs", w.MissingEpochs, w.Epochs)
 	case len(names) == 0:
 		return below + "no node reported any metric; " + settledWith(v.Counts.Counted, v.Counts.Expected)
 	case v.AbsentRegions != nil && !q.OfCounted:

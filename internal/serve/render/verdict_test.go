@@ -74,6 +74,16 @@ func TestRegionsAreJudgedByWhatWasAskedForAndExpected(t *testing.T) {
 	}
 }
 
+func TestAWindowsMissingEpochsCountAgainstItsLeastCoverage(t *testing.T) {
+	for missing, want := range map[int]api.AnswerStatus{0: api.Converged, 6: api.Partial, 7: api.NotConverged} {
+		r := fleetIn(t, 0, total.Region{Name: "fra", Counted: 3, Expected: 3})
+		r.Window = &node.Window{Epochs: 60, MissingEpochs: missing, Counted: 3, Expected: 3}
+		if a, _, err := build(t.Context(), r, query.Query{MinCoverage: 0.9}); err != nil || a.Status != want {
+			t.Errorf("with %d of 60 epochs missing the answer is %s: %s (%v)", missing, a.Status, a.Reason, err)
+		}
+	}
+}
+
 // steadyPast is a lone node that has had one request in every epoch up to a time. Its windows are final.
 type steadyPast struct {
 	*agent.Agent
