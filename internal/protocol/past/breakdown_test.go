@@ -56,7 +56,7 @@ func TestARegionThatWasDownThroughoutAWindowIsMissingFromIt(t *testing.T) {
 func TestAWindowByRegionCoversOnlyTheRegionsWhoseRowsItHas(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, scenario.Options{Seed: 2, Nodes: 6, Sites: 3, Layout: scenario.Equal}, oneSeriesShard)
-	f.loses = func(k settle.Key) bool {
+	f.drops = func(k settle.Key) bool {
 		return k.Level == settle.Region && k.ID.Region != ident.RegionOf(f.regionOf(0)) && int(k.MetricShard) == summary.ShardOf("hits1", summary.MetricShards)
 	}
 	first := f.minuteFrom(4)

@@ -28,6 +28,8 @@ type fleet struct {
 	spoilt int64
 	// loses, if it is set, chooses further rows whose figures are lost.
 	loses func(settle.Key) bool
+	// drops, if it is set, chooses rows that are not stored.
+	drops func(settle.Key) bool
 	// bloats, if it is set, chooses rows that are read back as 2 MB of nothing.
 	bloats func(settle.Key) bool
 	t      testing.TB

@@ -82,6 +82,8 @@ func (s spoilingStore) Put(row settle.Row) {
 		row.Body = nil
 	} else if f.loses != nil && f.loses(row.Key) {
 		row.Body = nil
+	} else if f.drops != nil && f.drops(row.Key) {
+		return
 	}
 	s.Store.Put(row)
 }

@@ -96,7 +96,7 @@ func (s *sender) settleInherited(past answers, side state.Side) {
 		if theirs[a.Lot] == nil {
 			theirs[a.Lot] = state.Read(lot)
 		}
-		a.Quiet = true
+		a.Quiet, a.Renewed = true, !hasSenders && !deleted[a.Rule] && s.alerts.IsUnopposed(a, side)
 		switch t := theirs[a.Lot]; {
 		case !hasSenders:
 			anyGone := side.Lost(a.Seen, now.Epoch) > 0 || now.Departed > past.from(a.Seen)[0].Departed || anyStopping(now)

@@ -75,7 +75,7 @@ func (r receiver) nextRequest(c calendar, s *state.State, place int, outdated ma
 	for _, a := range s.All() {
 		from, labels := a.Due, a.Key().Labels
 		switch told := a.Told[r.id]; {
-		case a.Fired == 0 || a.Quiet || a.Resolved != 0 && (told >= a.Due && !outdated[labels] || firing[labels]):
+		case a.Fired == 0 || a.Quiet && !a.Renewed || a.Resolved != 0 && (told >= a.Due && !outdated[labels] || firing[labels]):
 			continue
 		case told >= a.Due:
 			from = told + c.epochs(r.repeat)

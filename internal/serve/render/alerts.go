@@ -28,10 +28,11 @@ func (v *View) alerts(open int64) *api.Alerts {
 		return nil
 	}
 	out, firing := &api.Alerts{Firing: []api.Alert{}}, map[state.Key]*state.Alert{}
-	for lot, s := range state.Newest(recent) {
+	states := state.Newest(recent)
+	for lot, s := range states {
 		out.Omitted, out.Errors = max(out.Omitted, s.Omitted), append(out.Errors, s.Errors...)
 		for key, a := range s.Open {
-			if a.Firing() && a.Lot == lot {
+			if a.Firing() && (a.Lot == lot || states[a.Lot] == nil) { // Other rules keep it once its own have no senders.
 				firing[key] = a
 			}
 		}

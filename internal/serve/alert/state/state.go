@@ -43,8 +43,9 @@ type Alert struct {
 	// Receivers must be told what was so at Due. Told has the last epoch of which each was.
 	Due  int64            `json:",omitzero"`
 	Told map[uint32]int64 `json:",omitempty"`
-	// Quiet is set while the alert is left to other senders, and so is neither repeated nor resolved.
-	Quiet bool `json:"-"`
+	// Quiet is set while the alert is left to other senders, and so is not resolved. Nor is it repeated, unless it is Renewed:
+	// those senders are out of sight and too few to have ended it, and Alertmanager would take silence for its end.
+	Quiet, Renewed bool `json:"-"`
 	// Heard is the epoch of the note from which this sender has the alert, if it has it from one.
 	Heard int64 `json:"-"`
 }
@@ -189,7 +190,9 @@ func (s *State) hold(a *Alert, o Outcome, side Side) (since int64) {
 func (s *State) lapse(key Key, a *Alert, o Outcome, side Side) {
 	// A few nodes that have lost the rest know nothing of an alert that the rest raised.
 	a.Quiet = a.Lot != side.Lot || !total.Majority(side.Nodes, min(a.MostNodes, side.Expected))
-	a.Lapsed = cmp.Or(a.Lapsed, s.Epoch)
+	if a.Lapsed = cmp.Or(a.Lapsed, s.Epoch); a.Lot == side.Lot {
+		a.Renewed = s.IsUnopposed(a, side)
+	}
 	switch since := s.Epoch - a.Seen; {
 	case a.Fired == 0 && (!o.Blind || since > o.For):
 		delete(s.Open, key)
@@ -197,6 +200,12 @@ func (s *State) lapse(key Key, a *Alert, o Outcome, side Side) {
 		a.Resolved, a.Due, a.Told, s.Ended[key] = s.Epoch, s.Epoch, nil, a
 		delete(s.Open, key)
 	}
+}
+
+// IsUnopposed reports whether an alert is within its hold, and the nodes that a side lacks are too few to resolve it.
+func (s *State) IsUnopposed(a *Alert, side Side) bool {
+	fleet := min(a.MostNodes, side.Expected)
+	return s.Epoch-a.Seen <= side.DoubtFor && !total.Majority(fleet-side.Nodes, fleet)
 }
 
 // inDoubt reports whether the figures that a rule has now may lack the cause of its alert.
