@@ -3,12 +3,15 @@ package alert
 import (
 	"slices"
 	"testing"
+
+	"peerstat/internal/serve/alert/state"
 )
 
-// renews reports whether a sender would tell an Alertmanager of any alert. That ends one which nobody repeats.
+// renews reports whether a sender would tell an Alertmanager that any alert fires. That ends one which nobody repeats.
 func (w *world) renews() bool {
 	return slices.ContainsFunc(w.senders(), func(m *machine) bool {
-		return receiver{protocol: alertmanager}.nextRequest(m.calendar, m.alerts, 0, nil) != nil
+		next := receiver{protocol: alertmanager}.nextRequest(m.calendar, m.alerts, 0, nil)
+		return next != nil && slices.ContainsFunc(next.alerts, (*state.Alert).Firing)
 	})
 }
 
