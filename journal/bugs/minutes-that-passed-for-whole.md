@@ -25,6 +25,7 @@ The fleet's hours were never cut at all. An end inside a quarter was rounded inw
 
 An hour that has changed within 20 s may only be ahead of its minutes, so it causes no cut and no refusal unless the replica has evicted there.
 A window with a bound on a quarter-hour inside a day whose hours have been evicted is refused too.
+A window of the last eight days that has time which the replica has dropped whole is owed. Before the fleet's first epoch, it had passed for a time with no writes.
 
 | Other option | Why not |
 | --- | --- |
@@ -32,8 +33,9 @@ A window with a bound on a quarter-hour inside a day whose hours have been evict
 | Have the reader ask again for a cut when metric shards disagree | Metric shard 0 may itself be short, and it needs a new field in the query. |
 | Refuse every read that meets short minutes | A sliding `window=3h` on a fleet that evicts would never be answered. It has `missing_epochs`, and is not `final`. |
 
-**Left.** A window on whole hours inside a day of over eight days ago whose hours have been evicted is `final`, with `missing_epochs`. So is one of time that was dropped whole, after `history_full`.
+**Left.** A window on whole hours inside a day of over eight days ago whose hours have been evicted is `final`, with `missing_epochs`. Only the process that dropped some time whole knows of that.
 
 **Tests.** `faults.TestAWindowOfEvictedMinutesIsExactOrRefused` and `faults.TestADayWhoseHoursAreEvictedIsNotCut`.
 
 **Cost.** A read loads the heads of an hour's minutes once more if it has a part of that hour, the hour outweighs them, and the read has calendar bounds or the hour has dated writes.
+Choosing the rows among the 4,200 of a full shard took 2.1 to 3.0 ms against 1.7 to 2.4, in two runs each.

@@ -82,7 +82,7 @@ type kept struct {
 	amountsOf func(Row) Amounts
 }
 
-func (q Query) keptOf(index []entry, amountsOf func(Row) Amounts) kept {
+func (q Query) keptOf(index []entry, stands map[Key]bool, amountsOf func(Row) Amounts) kept {
 	k := kept{map[Key][]Row{}, map[Source]int64{}, amountsOf}
 	for _, e := range index {
 		if e.Span != Minute {
@@ -91,7 +91,7 @@ func (q Query) keptOf(index []entry, amountsOf func(Row) Amounts) kept {
 		if stream := q.stream(e.Key, Hour).Source; k.oldest[stream] == 0 {
 			k.oldest[stream] = e.Start
 		}
-		if hour := e.In(Hour); q.From < hour.End() && hour.Start < q.To {
+		if hour := e.In(Hour); q.From < hour.End() && hour.Start < q.To && !stands[q.stream(e.Key, Hour)] {
 			row := Row{Key: e.Key, Weight: e.weight}
 			if k.minutes[e.bookedHour()] = append(k.minutes[e.bookedHour()], row); e.Level == Fleet {
 				k.minutes[q.stream(e.Key, Hour)] = append(k.minutes[q.stream(e.Key, Hour)], row)
@@ -136,7 +136,7 @@ func (q Query) shortQuarters(hour Row, k kept) (short []stretch) {
 	return short
 }
 
-// gap is a quarter in which a stream's minutes are short of one of its hours.
+// gap is a quarter in which a stream's minutes are short of one of its hours, or a time that has been dropped whole.
 type gap struct {
 	stretch
 	hour Key
@@ -167,15 +167,15 @@ func (q Query) bridge(hour Period, gaps []gap) (cuts bool, left []gap, err error
 	return cuts, left, nil
 }
 
-// fillGaps has hours stand for the minutes that are short of them, wholly or by their quarters. It returns the gaps that are left, and have dated writes.
+// fillGaps has hours stand for the minutes that are short of them, wholly or by their quarters. It returns the gaps that are left, and may hide dated writes.
 func (q Query) fillGaps(index []entry, stands map[Key]bool, amountsOf func(Row) Amounts) (left []gap, err error) {
 	var hours []Key
-	gaps, k := map[Key][]gap{}, q.keptOf(index, amountsOf)
+	gaps, k := map[Key][]gap{}, q.keptOf(index, stands, amountsOf)
 	for _, e := range index {
-		stream := q.stream(e.Key, Hour)
-		if e.Span != Hour || e.End() <= q.expiredTo || stands[stream] || stands[q.stream(e.Key, Day)] {
+		if e.Span != Hour || e.End() <= max(q.From, q.expiredTo) || stands[q.stream(e.Key, Hour)] || stands[q.stream(e.Key, Day)] {
 			continue
 		}
+		stream := q.stream(e.Key, Hour)
 		for _, quarter := range q.shortQuarters(Row{Key: e.Key, Weight: e.weight}, k) {
 			_, isWhole := q.step(e.Period)
 			switch {
@@ -197,9 +197,13 @@ func (q Query) fillGaps(index []entry, stands map[Key]bool, amountsOf func(Row) 
 		}
 		left = append(left, unfilled...)
 	}
-	return slices.DeleteFunc(left, func(g gap) bool {
-		return g.hour.Booked == 0 || stands[q.stream(g.hour, Hour)] && g.to <= q.To
-	}), nil
+	left = slices.DeleteFunc(left, func(g gap) bool { return g.hour.Booked == 0 || stands[q.stream(g.hour, Hour)] && g.to <= q.To })
+	// Before the fleet began, dropped time would pass for time with no writes. Its floor rises a little before its rows go.
+	isHeld := func(e entry) bool { return e.Span >= Hour && e.Start < q.dropped.to && q.dropped.from < e.End() }
+	if q.hasEpochs(q.wanted(q.dropped)) && !slices.ContainsFunc(index, isHeld) {
+		left = append(left, gap{q.dropped, Key{Source: Source{Level: Fleet, MetricShard: q.Shard.MetricShard}}})
+	}
+	return left, nil
 }
 
 // cutsEvictedHours reports whether a query that is to be exact has a part of a day, whose hours may have been evicted there.

@@ -87,11 +87,16 @@ type eviction struct {
 	loses bool
 }
 
+// closedDays returns the end of the days that can no longer grow.
+func (s *Service) closedDays() int64 {
+	return Period{Start: int64((s.agedTo() - LateFor) / time.Second)}.In(Day).Start
+}
+
 // evictions returns them in the order in which they are tried.
 func (s *Service) evictions() []eviction {
 	ago := func(age time.Duration) Period { return Period{Start: int64((s.Now.Wall - age) / time.Second)} }
 	minutes, now, settled := []class{liveEpochs, treeMinutes, readMinutes}, ago(0).Start, ago(freshFor)
-	closedDays := Period{Start: int64((s.agedTo() - LateFor) / time.Second)}.In(Day).Start
+	closedDays := s.closedDays()
 	return []eviction{
 		{classes: minutes, until: ago(recentFor).Start},
 		{classes: []class{readHours}, until: closedDays},

@@ -47,6 +47,7 @@ func TestADayGrowsByLateWritesAfterItsFirstHoursWereDropped(t *testing.T) {
 			want = append(want, uint32(len(f.written)))
 			f.nodes[1].writeLateTo(whole.Start+c.hour*hourSeconds, 2)
 		}
+		slices.Sort(want)
 		f.run(healsWithin)
 		if got := f.nodes[0].window(whole.Start, whole.End()); len(want) == int(c.writes) || !slices.Equal(got, want) {
 			t.Errorf("%+v: the day has %v; want %v", c, got, want)
@@ -58,5 +59,15 @@ func TestADayThatCannotGrowOutlastsItsFirstHours(t *testing.T) {
 	f, whole := halfADayTooMuch(t, true)
 	if got := f.nodes[0].window(whole.Start, whole.End()); len(got) != 24 {
 		t.Errorf("the day has only %v", got)
+	}
+}
+
+func TestADayWhoseFirstHoursWereDroppedIsOwed(t *testing.T) {
+	f, whole := halfADayTooMuch(t, false)
+	if got := f.nodes[0].window(whole.Start, whole.End()); !slices.Contains(got, owed) {
+		t.Errorf("the day passes for whole with %v", got)
+	}
+	if got := f.nodes[0].window(whole.End()-3*hourSeconds, whole.End()); !slices.Equal(got, []uint32{21, 22, 23}) {
+		t.Errorf("its last hours have %v", got)
 	}
 }

@@ -62,6 +62,8 @@ type Query struct {
 	expiredTo int64
 	// The replica has evicted its minutes up to evictedTo. Those from recentFrom on are the last to go.
 	evictedTo, recentFrom int64
+	// dropped is the time that could still grow, and of which it has evicted even the hours.
+	dropped stretch
 	// leading and epochs are the Service's.
 	leading map[Key]time.Duration
 	epochs  clock.Epochs
@@ -230,6 +232,7 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 	q.evictedTo, q.leading, q.epochs = s.room.floors[readMinutes], maps.Clone(s.leading), s.Epochs
 	var subtotals map[Key]subtotal
 	if q.Shard.Level == History {
+		q.dropped = stretch{s.closedDays(), max(s.room.floors[readHours], s.room.floors[monthEnds])}
 		subtotals = maps.Clone(s.subtotals.held)
 	}
 	var rows []Row

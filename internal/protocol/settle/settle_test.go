@@ -171,7 +171,7 @@ func TestHistoryOutlastsEveryNodeAndThenExpires(t *testing.T) {
 	reader := f.up()[0]
 	reader.expect(nil)
 	for _, n := range f.up() {
-		keys, _, _ := Query{Shard: TopShard(0), To: never}.cover(n.service.held(TopShard(0)).rows, nil)
+		keys, _, _ := Query{Shard: TopShard(0), To: never, epochs: testEpochs}.cover(n.service.held(TopShard(0)).rows, nil)
 		if slices.ContainsFunc(keys, func(k Row) bool { return k.Span != Day }) {
 			t.Errorf("a month is not read from days alone: %v", keys)
 		}
