@@ -245,7 +245,7 @@ func (u *turmoil) calmDown() (gone []int) {
 func (u *turmoil) wantWaitsToEnd(first time.Duration, gone []int) {
 	var names []string
 	for _, m := range gone {
-		names = append(names, u.s.RegionName(m)+"/"+u.s.Nodes[m].Name)
+		names = append(names, u.s.RegionName(m)+"/"+u.s.Nodes[m].Name, u.s.RegionName(m)+"/")
 	}
 	reader, last := u.some(u.running(), 1)[0], u.minuteAgo(2*time.Minute)
 	if commands := u.obeyNoQuorum(reader); commands != nil {
@@ -256,11 +256,11 @@ func (u *turmoil) wantWaitsToEnd(first time.Duration, gone []int) {
 	}
 	for end := first; end <= last && !u.t.Failed(); end += time.Minute {
 		v := u.judge(reader, end)
-		for tries := 0; !v.final && tries < len(gone); tries++ {
+		for tries := 0; !v.final && tries < 2*len(gone); tries++ {
 			for _, name := range v.waitingFor {
 				if region, node, _ := strings.Cut(name, "/"); slices.Contains(names, name) {
 					u.tell("#%d forgets %s", reader, name)
-					u.operate(reader, region, 0, []string{node})
+					u.operate(reader, region, 0, strings.Fields(node))
 				}
 			}
 			u.run(time.Minute)
