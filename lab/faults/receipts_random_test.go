@@ -184,13 +184,13 @@ func (u *turmoil) startAlone() {
 	u.lone, u.idle[u.used] = u.used, true
 	u.used++
 	u.tell("start #%d alone", u.lone)
-	u.startSeedless(u.lone)
+	u.startSeedless(u.lone, scenario.EmptyDisk)
 }
 
-func (f *fleet) startSeedless(machine int) {
+func (f *fleet) startSeedless(machine int, disk scenario.Disk) {
 	seeds := f.s.Seeds
 	f.s.Seeds = []int{machine}
-	f.Start(machine, scenario.EmptyDisk)
+	f.Start(machine, disk)
 	f.s.Seeds = seeds
 }
 

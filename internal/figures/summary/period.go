@@ -21,6 +21,8 @@ type Period struct {
 	first  int64
 	nodes  []attendance   // for each epoch from first on
 	covers []ident.Ranges // likewise, or nil
+	// sure is covers without the vacant ids of nodes that ran alone, or nil if it has none of those.
+	sure   []ident.Ranges
 	slices [MetricShards]periodMetricShard
 	// debtors name the awaited and the lasting processes of any of the epochs.
 	debtors []Debtor
@@ -369,7 +371,7 @@ func (a *attendance) add(more attendance) {
 func (p *Period) MetricShard(i int) *Period {
 	part := &Period{first: p.first, nodes: p.nodes, coarse: p.coarse}
 	if part.slices[i] = p.slices[i]; i == 0 {
-		part.covers, part.debtors = p.covers, p.debtors
+		part.covers, part.sure, part.debtors = p.covers, p.sure, p.debtors
 	}
 	return part
 }
@@ -377,7 +379,7 @@ func (p *Period) MetricShard(i int) *Period {
 // Regional returns the period of one region's processes as that region's, so that it expects only the region's nodes.
 func (p *Period) Regional() *Period {
 	regional := *p
-	regional.nodes, regional.covers = slices.Clone(p.nodes), nil
+	regional.nodes, regional.covers, regional.sure = slices.Clone(p.nodes), nil, nil
 	for i, a := range p.nodes {
 		regional.nodes[i].Expectation = Expectation{Nodes: a.InRegion}
 	}

@@ -10,6 +10,8 @@ import (
 // A period's cover of an epoch is the ids that have nothing more to deliver for it: those of its own nodes, and those at which
 // some node knows that no other ran. Covers add up as sets, so no node can make up for another. An epoch is owed nothing
 // once its cover has all ids. A cover that grows too long loses ranges, which errs towards owing.
+//
+// A node that has never had a peer takes every other id for vacant. That holds only if no fleet turns out to have run at the time.
 
 // Cover returns a period that has nothing but a cover for each epoch from first on.
 func Cover(first int64, covers []ident.Ranges) *Period {
@@ -44,6 +46,31 @@ func (p *Period) Covering(ids ident.Ranges) *Period {
 	return &covering
 }
 
+// Alone returns the period of a node that has never had a peer. Beside a fleet's, it covers only that node.
+func (p *Period) Alone(id ident.ID) *Period {
+	alone := *p
+	alone.sure = nil
+	for _, ids := range p.covers {
+		alone.sure = append(alone.sure, ids.Intersect(id.Range()))
+	}
+	return &alone
+}
+
+// trusted returns the period with only its sure cover in each epoch in which it, or the live answers, count nodes that had peers.
+func (p *Period) trusted(live *Period) *Period {
+	if p.sure == nil {
+		return p
+	}
+	trusted := *p
+	trusted.covers = slices.Clone(p.covers)
+	for i, a := range p.nodes {
+		if a.Nodes > 1 || at(live, live.nodes, p.first+int64(i)).counted > 1 {
+			trusted.covers[i] = p.sure[i]
+		}
+	}
+	return &trusted
+}
+
 // Covers returns the cover of an epoch.
 func (p *Period) Covers(epoch int64) ident.Ranges { return at(p, p.covers, epoch) }
 
@@ -56,26 +83,45 @@ func (p *Period) UncoveredAfter(epoch int64) *Period {
 	uncovered := *p
 	uncovered.covers = slices.Clone(p.covers)
 	clear(uncovered.covers[kept:])
+	if p.sure != nil {
+		uncovered.sure = slices.Clone(p.sure)
+		clear(uncovered.sure[kept:])
+	}
 	return &uncovered
 }
 
 // addCovers gives a sum the covers of its parts.
 func (p *Period) addCovers(parts []*Period) {
-	if !slices.ContainsFunc(parts, func(part *Period) bool { return part.covers != nil }) {
-		return
+	if slices.ContainsFunc(parts, func(part *Period) bool { return part.covers != nil }) {
+		p.covers = p.unions(parts, (*Period).Covers)
 	}
+	if slices.ContainsFunc(parts, func(part *Period) bool { return part.sure != nil }) {
+		p.sure = p.unions(parts, (*Period).surelyCovers)
+	}
+}
+
+func (p *Period) surelyCovers(epoch int64) ident.Ranges {
+	if p.sure == nil {
+		return p.Covers(epoch)
+	}
+	return at(p, p.sure, epoch)
+}
+
+// unions returns, for each epoch of a sum, the union of one kind of its parts' covers.
+func (p *Period) unions(parts []*Period, cover func(*Period, int64) ident.Ranges) (covers []ident.Ranges) {
 	var all ident.Ranges
 	for i := range p.nodes {
 		epoch := p.first + int64(i)
-		if slices.ContainsFunc(parts, func(part *Period) bool { return !slices.Equal(part.Covers(epoch), part.Covers(epoch-1)) }) {
+		if slices.ContainsFunc(parts, func(part *Period) bool { return !slices.Equal(cover(part, epoch), cover(part, epoch-1)) }) {
 			all = nil
 			for _, part := range parts {
-				all = all.Union(part.Covers(epoch))
+				all = all.Union(cover(part, epoch))
 			}
 			all = all.Bounded()
 		}
-		p.covers = append(p.covers, all)
+		covers = append(covers, all)
 	}
+	return covers
 }
 
 // owes returns how many nodes the processes' own period lacks in an epoch, of which a live answer has counted some.

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -40,13 +41,14 @@ func (p *Period) appendHead(b []byte) []byte {
 func (p *Period) append(b []byte) []byte {
 	usual, epochs := p.usualReporters()
 	figures := func(i int) *Summary { return p.slices[i].figures }
-	return appendMetricShards(wire.AppendBytes(b, p.appendHead(nil)), blankMetricShard(p.Span()), maxAllLabels, figures, func(b []byte, i int, m *Metric) []byte {
+	b = appendMetricShards(wire.AppendBytes(b, p.appendHead(nil)), blankMetricShard(p.Span()), maxAllLabels, figures, func(b []byte, i int, m *Metric) []byte {
 		own := p.slices[i].reporters[m.Key]
 		if slices.Equal(own, usual) {
 			return wire.AppendBool(b, false)
 		}
 		return appendCounts(wire.AppendBool(b, true), own, epochs)
 	})
+	return appendCovers(b, p.sure)
 }
 
 // usualReporters returns those of a metric that every counted process reports whole, and for how many epochs a metric has any.
@@ -100,7 +102,10 @@ func (wanted Wanted) Period(b []byte) (*Period, error) {
 	for i, s := range figures {
 		p.slices[i].figures = s
 	}
-	if err != nil {
+	if err == nil && p.covers != nil && r.Len() > 0 {
+		p.sure = readCovers(r, len(p.nodes))
+	}
+	if err = cmp.Or(err, r.Err()); err != nil {
 		return nil, err
 	}
 	return p, nil

@@ -141,6 +141,9 @@ func (p *Period) Cut(c Cut) (*Period, bool) {
 	if p.covers != nil {
 		part.covers = p.covers[from:to]
 	}
+	if p.sure != nil {
+		part.sure = p.sure[from:to]
+	}
 	for i, shard := range p.slices {
 		figures, ok := shard.figures.cut(Cut{c.From, c.To, first, last})
 		part.slices[i], isExact = periodMetricShard{figures, map[Key]timeline[reporters]{}}, isExact && ok

@@ -48,6 +48,7 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 			return Settled{}, fmt.Errorf("cannot settle epochs %d to %d as a part of %d to %d", from, to, first, last)
 		}
 	}
+	sides[0] = sides[0].trusted(sides[1])
 	expected := expectations(first, last, sides[0], sides[1])
 	attended := func(side int, epoch int64) attendance { return at(sides[side], sides[side].nodes, epoch) }
 	// The live answers stand in for good for the rows of nodes that are written off. For a forgotten region's they must have all that the other rows have.

@@ -26,6 +26,7 @@ func (n *Node) startBook() {
 		HasRoom: func() bool { return n.settlement.HasRoom() }, IsOnDisk: func(key settle.Key) bool { return n.settlement.IsOnDisk(key) },
 		Read: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) }, IsTooOld: func(key settle.Key) bool { return n.settlement.IsTooOld(key) },
 		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last }, Leaves: func() bool { return n.exit.ForGood() },
+		IsSolitary: func() bool { return n.contacts.Alone() && n.members.IsSolitary() },
 	})
 	if last := n.book.LastAttended(); n.epochs.At(n.now.Wall) < last {
 		n.standing.awaitedFrom = last + 1

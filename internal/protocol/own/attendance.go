@@ -191,12 +191,20 @@ func (b *Book) coverVacant(epoch int64) ident.Ranges {
 	}
 	if first < epoch {
 		a.redo.uncovered = earliest(a.redo.uncovered, first)
-		b.excuse(first, epoch-1, func(first, last int64) *body.Body { return body.Cover(first, last, lacking) })
+		b.excuse(first, epoch-1, func(first, last int64) *body.Body { return b.vouching()(body.Cover(first, last, lacking)) })
 	}
 	if a.vacant, a.uncovered, a.waiting = vacant, 0, 0; waits {
 		a.waiting = waiting
 	}
 	return vacant
+}
+
+// vouching returns a function that says in a body how far the vacant ids that are known now can be trusted.
+func (b *Book) vouching() func(*body.Body) *body.Body {
+	if b.host.IsSolitary == nil || !b.host.IsSolitary() {
+		return func(covering *body.Body) *body.Body { return covering }
+	}
+	return func(covering *body.Body) *body.Body { return covering.Alone(b.host.ID) }
 }
 
 // hasJoinedOthers reports whether the node's name is new, and other nodes may have run before it.

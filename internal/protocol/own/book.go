@@ -63,6 +63,8 @@ type Host struct {
 	Leaves func() bool
 	// LacksNodes reports whether the latest answer shows any node to be away.
 	LacksNodes func() bool
+	// IsSolitary, if not nil, reports whether the node has never had a peer.
+	IsSolitary func() bool
 	Names      Names
 	// Put hands a row to settlement.
 	Put func(settle.Row)

@@ -111,11 +111,11 @@ func (p *Page) Close(leaf func() *summary.Summary) {
 		return
 	}
 	if p.book.sign(p); again { // The clock has gone back.
-		p.closeBeside(body.Nothing(p.epoch).Covering(ids), leaf)
+		p.closeBeside(p.book.vouching()(body.Nothing(p.epoch).Covering(ids)), leaf)
 		return
 	}
-	place := p.book.host.Place()
-	p.figures = func() *body.Body { return body.Counted(leaf(), place).Covering(ids) }
+	place, vouch := p.book.host.Place(), p.book.vouching()
+	p.figures = func() *body.Body { return vouch(body.Counted(leaf(), place).Covering(ids)) }
 }
 
 // CloseUncounted ends a page whose epoch the node sits out. The summary has what it had confirmed before it knew that.
@@ -125,9 +125,9 @@ func (p *Page) CloseUncounted(leaf func() *summary.Summary, clockIsSure bool) {
 	var satOut *body.Body
 	if clockIsSure {
 		if ids, again := p.book.attend(p.epoch); !again {
-			satOut = p.book.attendance.satOut(p.epoch, p.epoch).Covering(ids)
+			satOut = p.book.vouching()(p.book.attendance.satOut(p.epoch, p.epoch).Covering(ids))
 		} else if ids != nil {
-			satOut = body.Nothing(p.epoch).Covering(ids)
+			satOut = p.book.vouching()(body.Nothing(p.epoch).Covering(ids))
 		}
 	}
 	if satOut != nil || p.book.host.IsLast(p.epoch) {

@@ -147,6 +147,13 @@ func (b *Body) Covering(ids ident.Ranges) *Body {
 	return &covering
 }
 
+// Alone returns the body of a process whose node has never had a peer. See summary.Period.Alone.
+func (b *Body) Alone(id ident.ID) *Body {
+	alone := *b
+	alone.period = b.period.Alone(id)
+	return &alone
+}
+
 // Resent returns a process's body as it may be sent again in every epoch of some length. See summary.Period.Resent.
 func (b *Body) Resent(epoch time.Duration) *Body {
 	within := *b
