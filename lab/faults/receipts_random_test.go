@@ -47,16 +47,14 @@ func TestRandomSchedulesAreTrueToTheirReceipts(t *testing.T) {
 			u := newTurmoil(t, number)
 			defer func() { t.Log(strings.Join(u.story, "\n")) }()
 			first := u.minuteAgo(0)
-			for i := 0; i < turmoilSteps && !t.Failed(); i++ {
+			for range turmoilSteps {
 				u.step()
 				for _, m := range u.some(u.members(), 3) {
 					u.judge(m, u.minuteAgo(2*time.Minute))
 					u.judge(m, first+time.Duration(u.random.Int64N(int64(u.wall()-first))).Truncate(time.Minute))
 				}
 			}
-			if !t.Failed() {
-				u.wantWaitsToEnd(first, u.calmDown())
-			}
+			u.wantWaitsToEnd(first, u.calmDown())
 		})
 	}
 }
@@ -141,10 +139,10 @@ func (u *turmoil) mend() {
 }
 
 // halt stops some machines cleanly, and waits for them to exit.
-func (u *turmoil) halt(machines ...int) {
-	u.stopFor(0, machines)
-	for slices.ContainsFunc(machines, u.Running) {
-		u.until(u.Now() + time.Second)
+func (f *fleet) halt(machines ...int) {
+	f.stopFor(0, machines)
+	for slices.ContainsFunc(machines, f.Running) {
+		f.until(f.Now() + time.Second)
 	}
 }
 

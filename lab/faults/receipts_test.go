@@ -126,11 +126,11 @@ func (l ledger) judge(reader int, end time.Duration) (v verdict) {
 	before, was := l.finals[end]
 	switch where := fmt.Sprintf("at %v, #%d has the minute that ended %v ago as %+v", l.Now(), reader, l.wall()-end, v); {
 	case v.over != nil:
-		l.t.Errorf("too many writes: %s", where)
+		l.t.Fatalf("too many writes: %s", where)
 	case v.final && len(v.short) > v.writtenOff:
-		l.t.Errorf("a false final: %s", where)
+		l.t.Fatalf("a false final: %s", where)
 	case v.final && was && v.isSilentChangeOf(before):
-		l.t.Errorf("a final minute has changed with no sign: %s, after %+v", where, before)
+		l.t.Fatalf("a final minute has changed with no sign: %s, after %+v", where, before)
 	}
 	if v.final {
 		l.finals[end] = v

@@ -200,7 +200,7 @@ func (b *Book) consultRoster() {
 		n.ended = max(n.ended, was.Ended)
 	}
 	switch n.ran = max(n.ran, was.Ran); {
-	case n.explained || !was.Exists || b.feeders.sound && started == 0 && n.ran <= logEnd+unsavedEpochs:
+	case n.explained || !was.Exists || b.feeders.sound && started == 0 && n.ran <= b.folderRanUntil():
 	case was.IsNext && n.ended >= max(n.ran, 1):
 		b.explain(n.ended)
 	case !n.hasEarlier:
@@ -215,6 +215,14 @@ func (b *Book) consultRoster() {
 		n.unasked = 0
 		b.saveTenure()
 	}
+}
+
+// folderRanUntil returns the last epoch in which a sighting may be of the folder's last process. Another may be awaited an epoch later.
+func (b *Book) folderRanUntil() int64 {
+	if b.feeders.crashed {
+		return b.check.logEnd + unsavedEpochs
+	}
+	return b.check.logEnd
 }
 
 func (b *Book) epochsIn(d time.Duration) int64 { return int64(d/b.host.Epochs.Length) + 1 }
@@ -346,11 +354,11 @@ func (b *Book) coverAround(t body.Tenure) {
 	}
 }
 
-// disownEpochsAfter is for a process that has crashed on another disk. If it ran after this log's end, the log is wrong to say
+// disownEpochsAfter is for a process that has crashed on another disk. If it ran until this log's end or later, the log is wrong to say
 // that the node has sat out since. That process may have been cut off, and taken writes until this one began.
 func (b *Book) disownEpochsAfter(t body.Tenure) {
 	n, c := &b.namesakes, &b.check
-	if b.feeders.sound && t.Last > c.logEnd+unsavedEpochs && !slices.Contains(n.takenOver, t.Disk) {
+	if b.feeders.sound && t.Last >= c.logEnd && !slices.Contains(n.takenOver, t.Disk) {
 		n.takenOver = append(n.takenOver, t.Disk)
 		b.claim(body.Claim{Disk: t.Disk, Kind: body.Owed, First: t.Last + 1, Last: c.firstEpoch - 1})
 	}
