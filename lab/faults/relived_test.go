@@ -92,3 +92,31 @@ func TestAClosedEpochKeepsItsWritesWhenAllClocksStepBack(t *testing.T) {
 		f.confirm(f.all)
 	})
 }
+
+// A revision may yet come, and the node takes it if its clock is right again by then.
+func TestAStepBackMakesNoAnswerFinalBeforeItsDeadline(t *testing.T) {
+	each(t, map[string]bool{"for good": false, "and forward again": true}, func(t *testing.T, returns bool) {
+		const epoch, step, stepped, late = 3, 14 * time.Second, 2, 4
+		f := unfed(t, 5)
+		f.until(f.Close(epoch) - time.Second)
+		f.Pause(late)
+		f.until(f.Close(epoch) + 3*time.Second)
+		if a := f.Answer(stepped, epoch); a.Total == nil || a.Total.Counted != 4 {
+			t.Fatalf("before the step the answer is %+v", a)
+		}
+		f.StepClock(stepped, -step)
+		f.until(f.Now() + time.Second)
+		if a := f.Answer(stepped, epoch); a.Total == nil || a.Final {
+			t.Errorf("after the step the answer is %+v", a)
+		}
+		if returns {
+			f.StepClock(stepped, step)
+		}
+		f.until(f.Now() + time.Second)
+		f.Resume(late)
+		f.until(f.Deadline(epoch) + 500*ms)
+		if a, peers := f.Answer(stepped, epoch), f.Answer(0, epoch); !a.Final || a.Total == nil || returns && a.Total.Digest != peers.Total.Digest {
+			t.Errorf("at the deadline the answer is %+v, and its peers' %+v", a, peers)
+		}
+	})
+}
