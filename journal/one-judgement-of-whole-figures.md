@@ -27,6 +27,7 @@ What is absent must be known from somewhere else, and each kind has its source:
 | An alert's writers | Hold whenever a metric's coverage falls. | Rejected. A count of errors ends by not being written, and every such alert would last another hour. Counters are left out. |
 | | Compare with the fewest writers while the rule held. | Rejected. One writer's blip would hide the next hang. The count falls at once, and rises by a hundredth an epoch. |
 | Missing epochs under `min_coverage` | Give them a coverage of 0. | Rejected. Every window of a young fleet would show 0, and one restart would refuse a month. The share of epochs that are present must reach `min_coverage`. |
+| A sum that folding has cut short | Refuse any that is folded, as PromQL's safe routes do. | Rejected. The HTTP API gives bounds, and a large tenant's are close. What `match` is known to have must reach `min_coverage` of the most that it can. It had passed with any share. |
 | A day that has only a backfill | Call it converged, since no node was expected. | Rejected. A backfill that is half done looks the same, so a safe read would pass it. It stays partial, and the command says why. |
 
 **A wrong guess.** A window by region with a coverage of 1 and two thirds of its readings was put down to regions' rows that had less than the fleet's. That fault was real, and the simulator shows it. But on real agents the case failed again after the fix: the window lacked two epochs, and coverage leaves missing epochs out.

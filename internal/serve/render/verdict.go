@@ -89,7 +89,7 @@ func judge(r agent.Result, q query.Query, narrows bool) Verdict {
 	case q.Safe && short != "":
 		v.Refusal = "the read is safe, and " + short
 	case q.MinCoverage > 0:
-		v.Refusal = v.shortfall(q)
+		v.Refusal = cmp.Or(v.shortfall(q), v.foldedAway(q))
 	}
 	return v
 }
@@ -172,6 +172,31 @@ func (v *Verdict) shortfall(q query.Query) string {
 			if why := uncovered(names, r.Figures, expectation{nodes: mostExpected(r)}, r.Region, q); why != "" && mostExpected(r) > 0 {
 				return fmt.Sprintf("%sin the region %q, %s", below, r.Name, why)
 			}
+		}
+	}
+	return ""
+}
+
+// foldedAway says which metric may have lost to folding more of the series that a safe query matches than its least coverage allows, or returns "".
+func (v *Verdict) foldedAway(q query.Query) string {
+	if !q.Safe || len(q.Match) == 0 {
+		return ""
+	}
+	for m := range v.figures.Metrics() {
+		matched := m.Query(nil, q.Match, 0).Total
+		if !matched.Short() || m.Kind.IsLate() {
+			continue
+		}
+		known, most := float64(matched.Count()), float64(matched.CountAtMost())
+		switch m.Kind {
+		case summary.Counter:
+			known, _ = matched.Total().Float64()
+			most, _ = matched.TotalAtMost().Float64()
+		case summary.Set:
+			known, most = float64(matched.Distinct().Value), float64(matched.Distinct().High)
+		}
+		if known < q.MinCoverage*most {
+			return fmt.Sprintf("the read is safe, and %.160q had too many series: those that match have %.0f of up to %.0f, and the rest was folded", m.Name, known, most)
 		}
 	}
 	return ""

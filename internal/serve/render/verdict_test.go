@@ -84,6 +84,25 @@ func TestAWindowsMissingEpochsCountAgainstItsLeastCoverage(t *testing.T) {
 	}
 }
 
+func TestASafeReadIsRefusedASumThatFoldingMayHaveCutShort(t *testing.T) {
+	batches := []*summary.Batch{on(t, summary.Batch{Counters: map[string]uint64{"requests": 1_000_000}}, "tenant", "large")}
+	for i := range 300_000 {
+		batches = append(batches, on(t, *oneRequest, "tenant", fmt.Sprint("small-", i)))
+	}
+	r := readingOf(fleetOf(t, 1, 1, batches...))
+	r.Status, r.Expected = node.Converged, 1
+	for raw, want := range map[string]api.AnswerStatus{
+		`match=tenant=~"small.*"`: api.NotConverged, `match=tenant="large"`: api.Converged, `by=tenant&top=1`: api.Converged,
+		`match=tenant=~"small.*"&min_coverage=0`: api.Converged,
+	} {
+		q, err := query.Parse("safe=true&"+raw, "safe", "min_coverage")
+		testtool.Must(t, err)
+		if a, _, err := build(t.Context(), r, q); err != nil || a.Status != want {
+			t.Errorf("%s is %s (%s, %v), with the sum %v", raw, a.Status, a.Reason, err, a.Counters["requests"].Sum)
+		}
+	}
+}
+
 // steadyPast is a lone node that has had one request in every epoch up to a time. Its windows are final.
 type steadyPast struct {
 	*agent.Agent
