@@ -109,3 +109,6 @@ One boot for all the minutes that an epoch dates would need far fewer names. It 
 
 Three cases stayed open: a node's own late minute displaced a sum of dated writes, and a sum of e10c37fd or of over 4,096 late rows took no graft.
 Dated writes now have [sums of their own](../sums-of-dated-writes.md), which ends those, and the grafts are gone. A node's own minutes that come late to a stranded sum still stay `owed`.
+
+**Still open:** `settle.TestANodesLateMinutesReachASumWhoseOtherPartsAreLost`. Only metric shard 0 of an undated sum says whom it has, by its cover. To add a row to the others, they would need lists of members too, which changes every sum on the wire.
+To send the minutes again as a booking needs no such list, but counts them twice if the lost rows come back.
