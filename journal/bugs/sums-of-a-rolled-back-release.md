@@ -17,10 +17,13 @@ Every sum above is then lighter than its parts, and is made again. Processes' ho
 | Raise the weights of processes' rows | A replica's stale copy could then outweigh the writer's last version. Large rows would all be sent again. |
 | Do it only after ac96335f | A folder does not show which releases have used it, and be262857 left short sums too. |
 
+On real agents that rollback now loses nothing, and an hour that be262857 had left at 1 order of 601 had all after a rolling upgrade.
+
 **Left.** A process's hour that ac96335f made of minutes which it could not read is mended only while those minutes are kept, which is six hours.
 Nodes that are replaced with no folder take nothing over.
 
 **Tests.** `settle/takeover_test.go` and `rowstore.TestAStoreKnowsWhetherAnEarlierReleaseHasWrittenToIt`.
 
-**Cost.** Once for each node's upgrade, the last eight days are added up again, newest first and at the usual pace. Windows keep their figures meanwhile, but may not be `final`.
+**Cost.** Once for each node's upgrade, the last eight days and the older days are added up again, newest first and at the usual pace. Windows keep their figures meanwhile, but may not be `final`.
+Four agents with 120 hours of 200 counters took 27 s of CPU in all for an upgrade from be262857, against 3 s for a restart, and those hours were `final` again 40 s after the last (one run).
 The journal gains a frame that earlier releases skip.
