@@ -179,6 +179,7 @@ func FuzzPage(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		for _, media := range []string{protobuf, "application/openmetrics-text", "text/plain"} {
 			p := r.scraper.plan.newPage(r.scraper.cfg.Rules, nil, newIdentities(""))
+			p.share.kept = r.scraper.room
 			if p.read(bytes.NewReader(body), media, true) != nil {
 				continue
 			}

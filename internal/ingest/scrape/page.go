@@ -48,6 +48,8 @@ type page struct {
 	// markup is set if a line starts with <.
 	markup bool
 
+	share share
+
 	series, samples int
 	labels, kept    []summary.Label // reused from sample to sample
 	key, rest       []byte          // likewise
@@ -166,7 +168,7 @@ func (p *page) take(sel *selector, f *found, as pick, s sample) error {
 	if p.series > maxSeries || p.samples > maxSamples {
 		return fmt.Errorf("the selections match more than %d series or %d buckets; narrow %s with labels", maxSeries, maxSamples, sel.metric)
 	}
-	return nil
+	return p.makeRoom()
 }
 
 var (

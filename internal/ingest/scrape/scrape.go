@@ -67,6 +67,9 @@ type Scraper struct {
 	seen []bool
 	// carried is the growth that waits for room in the next epoch.
 	carried map[carryKey]excess
+	// room is that of all pages, and free what no target has of it.
+	room int64
+	free *freeRoom
 }
 
 // New checks the configuration. It contacts no endpoint, and a file need not be there, or be right, yet.
@@ -98,11 +101,13 @@ func newScraper(cfg Config, sink local.Sink, now func() time.Duration) (*Scraper
 	s := &Scraper{
 		cfg: cfg, sink: sink, plan: newPlan(selectors), client: newClient(), rounder: growth.NewRounder(cfg.Scales),
 		now: now, since: now(), steps: growth.NewSteps(), fixed: fixed, files: targetFiles{patterns: cfg.Files}, seen: make([]bool, len(selectors)),
+		room: maxAllSeries * seriesBuckets,
 	}
 	if s.tokens, err = parseTokens(cfg.TokenFiles); err != nil {
 		return nil, fmt.Errorf("--scrape-token-file: %w", err)
 	}
 	s.setTargets(nil)
+	s.renewRoom()
 	return s, nil
 }
 
@@ -186,7 +191,7 @@ func (s *Scraper) start(ctx context.Context, t *target, at time.Duration) {
 		t.known = newIdentities(instance)
 	}
 	pending, page := make(chan scraped, 1), s.plan.newPage(s.cfg.Rules, t.labels, t.known)
-	t.pending = pending
+	t.pending, page.share = pending, share{kept: t.room, free: s.free}
 	token := s.tokens.of(t.url)
 	go func() {
 		s.reach(ctx, at)
@@ -242,6 +247,7 @@ func (s *Scraper) scrape(ctx context.Context, epoch int64) {
 		r.flagAll()
 	}
 	s.record(r)
+	s.renewRoom()
 	for t, result := range results {
 		t.pace(result, s.lead(), s.cfg.Epoch)
 	}
