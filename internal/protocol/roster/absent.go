@@ -44,6 +44,14 @@ func (b *shard) hasAgedOut(e *entry) bool {
 	return e.state == gone && b.epochOf(e.until) > b.epochOf(e.stamp)+1
 }
 
+// awaitedUntil returns the close of the last epoch that waits for a node which has aged out. An operator's count can drop it before its own time.
+func (e *entry) awaitedUntil() time.Duration {
+	if e.label == nil || !e.label.Ephemeral {
+		return e.until
+	}
+	return max(e.until, e.counted+e.label.ForgetAfter)
+}
+
 // lapses reports whether a node has aged out and may yet come back with writes: its label says that its disk lasts, or it has no label and was once counted.
 func (b *shard) lapses(e *entry) bool {
 	return b.hasAgedOut(e) && (e.label == nil && e.counted > 0 || e.label != nil && !e.label.Ephemeral)
@@ -55,7 +63,7 @@ func (b *shard) mayHaveRun(e *entry, epoch int64) bool {
 	case e.since >= b.closeOf(epoch):
 		return false
 	case e.state == gone:
-		return b.hasAgedOut(e) && e.until >= b.closeOf(epoch-lapseEpochs*int64(oneIf(b.lapses(e))))
+		return b.hasAgedOut(e) && e.awaitedUntil() >= b.closeOf(epoch-lapseEpochs*int64(oneIf(b.lapses(e))))
 	case e.hasStopped() && !e.stop.ephemeral && (e.stop.released == 0 || e.stop.released >= b.closeOf(epoch)):
 		return true
 	}
@@ -224,8 +232,11 @@ func (r *Roster) Fates() (fates []Fate) {
 		case e.state == gone:
 			if f.Last = h.epochOf(e.until); !h.lapses(e) {
 				f.Kind = Vanished
-			} else if f.Last += lapseEpochs; f.Last > r.closed {
-				continue
+			}
+			if h.hasAgedOut(e) {
+				if f.Last = h.epochOf(e.awaitedUntil()) + lapseEpochs*int64(oneIf(h.lapses(e))); f.Last > r.closed {
+					continue
+				}
 			}
 			if seen := max(e.counted, e.since+time.Millisecond); seen > time.Second { // Ageing moves the stamp, and undate the rest.
 				f.Counted = min(f.Counted, h.epochOf(seen))

@@ -200,7 +200,7 @@ func (b *shard) prolong() {
 
 // forget buries members that have not been seen since an epoch opened, the longest silent first, until keep of that epoch's nodes are left.
 // If the whole region is absent, copies differ on who was last seen. They must all spare the same nodes, so keys decide.
-// With none to keep, its departed are forgotten too.
+// With none to keep, its departed are forgotten too. While some are spared, any of the others may be one that runs, so those only age out.
 func (b *shard) forget(epoch int64, keep int, isAbsent bool, news func(e *entry)) {
 	var absent []*entry
 	all, spare := isAbsent && keep == 0, keep
@@ -221,7 +221,11 @@ func (b *shard) forget(epoch int64, keep int, isAbsent bool, news func(e *entry)
 		if e.state == stopped && !all {
 			b.forgetStop(e, epoch)
 		} else {
-			*e = e.join(b.forgotten(e.key, epoch))
+			tombstone := b.forgotten(e.key, epoch)
+			if spare > 0 {
+				tombstone.stamp = b.closeOf(epoch - 2)
+			}
+			*e = e.join(tombstone)
 			e.bury(gone, b.closeOf(epoch))
 		}
 		news(e)
