@@ -279,6 +279,11 @@ func (b *Book) saveAttendance() {
 	if b.hasSavedAmends() {
 		a.redo.next, a.redo.uncovered = 0, 0
 	}
+	b.logAttendance()
+}
+
+func (b *Book) logAttendance() {
+	a := &b.attendance
 	state := a.vacant.Bounded().Append(nil)
 	for _, n := range []int64{int64(b.host.Epochs.Length), a.redo.next, earliest(a.redo.uncovered, a.uncovered), a.waiting, a.hold.first} {
 		state = binary.AppendVarint(state, n)
@@ -341,7 +346,7 @@ func (b *Book) recallAttendance(cfg Config) {
 		next++
 	}
 	if isSaved {
-		next, a.uncovered = earliest(next, redo), earliest(a.uncovered, uncovered)
+		next, a.uncovered, a.redo.next = earliest(next, redo), earliest(a.uncovered, uncovered), redo
 	}
 	a.next, a.sure = next, next != 0
 }

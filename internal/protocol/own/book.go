@@ -160,6 +160,9 @@ func (b *Book) Start(host Host) {
 	b.beginTenure()
 	b.beginLife()
 	b.beginUnchecked()
+	if b.feeders.crashed { // This process may stop before it has covered what the crash has left.
+		b.logAttendance()
+	}
 	b.feeders.save(b.log)
 }
 
