@@ -57,19 +57,22 @@ func (s settledCheck) checkShort(who string, w Window, healed bool) {
 	}
 }
 
-// checkFinal tests a final window against the last that any node has given. It never shrinks, and grows only by writes that were not due.
+// checkFinal tests a final window against the last that any node has given. It never shrinks, and grows only by writes that were not due,
+// as far as it counts more amendments, or by those of nodes that were written off.
 func (s settledCheck) checkFinal(who string, w Window, finals map[span]Window) {
 	before, known := finals[span{w.First, w.Last}]
 	if !w.Final || !known {
 		return
 	}
-	room := 0
+	room, others := 0, 0
 	for i, p := range s.rec.Processes {
-		n := s.sort(i, w)
-		if room += n.others; before.WrittenOff > 0 && s.mayBeWrittenOff(p, w, false) {
-			room += n.due
+		if n := s.sort(i, w); before.WrittenOff > 0 && s.mayBeWrittenOff(p, w, false) {
+			room += n.due + n.others
+		} else {
+			others += n.others
 		}
 	}
+	room += min(others, max(int(w.Amended-before.Amended), 0))
 	for i, n := range w.counts() {
 		if was := before.counts()[i]; n < was || n > was+room {
 			s.fail(Finality, "%s has %v in the final window from epoch %d, which had %v", who, w.counts(), w.First, before.counts())

@@ -23,8 +23,8 @@ type losses struct {
 	count     int
 	// erased is like mayBeLost for the writes whose log and rows have all gone. A live answer may still have them, but not by region.
 	erased [][]bool
-	// vanished is set if any node may be owed for ever, since no disk can account for its absence.
-	vanished bool
+	// vanished are the processes that may be owed for ever, since no disk can account for their absence.
+	vanished []*Process
 }
 
 func findLosses(rec *Record) losses {
@@ -44,7 +44,10 @@ func findLosses(rec *Record) losses {
 			}
 		}
 		l.erased = append(l.erased, erased)
-		l.mayBeLost, l.vanished = append(l.mayBeLost, lost), l.vanished || p.Killed && (diskGone || isFull || hasMoved(s, p)) || !p.Killed && p.Quitting > 0 && (diskGone || isFull) && !stopIsKnown(rec, p)
+		l.mayBeLost = append(l.mayBeLost, lost)
+		if p.Killed && (diskGone || isFull || hasMoved(s, p)) || !p.Killed && p.Quitting > 0 && (diskGone || isFull) && !stopIsKnown(rec, p) {
+			l.vanished = append(l.vanished, p)
+		}
 	}
 	return l
 }

@@ -191,13 +191,18 @@ func (s settledCheck) checkWaitsEnd(who string, w Window, a *Audit) {
 	hasAged := plan.ForgetAfter > 0 && a.At >= plan.AgedOut()
 	// A lasting node that has aged out holds windows open for a minute longer than they take to heal.
 	isHeld := plan.ForgetAfter > 0 && !plan.Ephemeral && a.At < plan.Calm+scenario.HealFor+time.Minute
-	if isHeld || s.losses.vanished && (!hasAged || !plan.Ephemeral) {
+	if isHeld {
 		return
 	}
 	var awaited []Name
+	for _, p := range s.losses.vanished {
+		if !hasAged || !plan.Ephemeral {
+			awaited = append(awaited, s.nameOf(p))
+		}
+	}
 	for _, p := range s.rec.Processes {
 		switch name := s.nameOf(p); {
-		case !s.isGone(p) || s.hasLeftFleet(p) || cmp.Or(p.Quitting, p.Ended) > s.s.Calendar().Close(w.Last) && !s.losses.vanished:
+		case !s.isGone(p) || s.hasLeftFleet(p) || cmp.Or(p.Quitting, p.Ended) > s.s.Calendar().Close(w.Last) && s.losses.vanished == nil:
 		case s.isDeserted(p):
 			awaited = append(awaited, name, Name{Region: name.Region})
 		case !hasAged && !plan.Ephemeral:
