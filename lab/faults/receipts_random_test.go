@@ -246,7 +246,11 @@ func (u *turmoil) wantWaitsToEnd(first time.Duration, gone []int) {
 		names = append(names, u.s.RegionName(m)+"/"+u.s.Nodes[m].Name, u.s.RegionName(m)+"/")
 	}
 	reader, last := u.some(u.running(), 1)[0], u.minuteAgo(2*time.Minute)
-	if commands := u.obeyNoQuorum(reader); commands != nil {
+	for range 2 { // A side that has no majority may not know of all who are missing.
+		commands := u.obeyNoQuorum(reader)
+		if commands == nil {
+			break
+		}
 		if u.tell("#%d has no quorum: %v", reader, commands); gone == nil {
 			u.t.Error("all nodes are back, and have no quorum")
 		}

@@ -35,6 +35,21 @@ func TestANodeThatRanAlonePaysNoDebtOfTheFleetThatItJoins(t *testing.T) {
 	})
 }
 
+// The fleet covers its minutes only once it knows the newcomer, and so leaves the ids beyond that to it.
+func TestANodeThatRanAloneCoversTheIDsAroundItAgain(t *testing.T) {
+	t.Parallel()
+	const lone = 3
+	l := openLedger(t, inRegions(t, ordinary, 3, 1), []int{lone}, nil)
+	crash(l.fleet, []int{1, 2})
+	l.startSeedless(lone, scenario.EmptyDisk)
+	l.run(2 * time.Minute)
+	end := l.minuteAgo(0)
+	l.halt(lone)
+	l.startAll([]int{1, 2, lone}, scenario.SameDisk)
+	l.run(3 * time.Minute)
+	l.wantFinal(0, end, true)
+}
+
 func TestTheMinutesOfAFounderStayFinalAsOthersJoin(t *testing.T) {
 	t.Parallel()
 	s := inRegions(t, ordinary, 3)
