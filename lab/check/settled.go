@@ -36,6 +36,8 @@ type Audit struct {
 	// First and Last are the epochs that were asked for, if that was by minutes.
 	First, Last int64
 	Done        time.Duration
+	// LacksQuorum is set if the node reported that its side has none.
+	LacksQuorum bool
 	// Failure says why there are no windows.
 	Failure string
 	// Windows has one, or one for each step that has figures.

@@ -185,6 +185,16 @@ func (s settledCheck) checkWaits(who string, w Window) {
 	}
 }
 
+// hasLostHalf reports whether no answer of some epoch counted over half of the fleet. If a node is gone too, that may take an operator.
+func (s settledCheck) hasLostHalf() bool {
+	for epoch := s.s.Warmup; epoch <= s.s.Calendar().At(s.s.Settlement.Calm); epoch++ {
+		if !slices.ContainsFunc(slices.Concat(s.newEpochCheck(epoch).answers...), func(a Answer) bool { return a.Figures != nil && 2*a.Figures.Counted > a.Expected }) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkWaitsEnd tests that a window which was read after the time for healing waits for none but the nodes that are awaited.
 func (s settledCheck) checkWaitsEnd(who string, w Window, a *Audit) {
 	plan := s.s.Settlement
@@ -205,7 +215,7 @@ func (s settledCheck) checkWaitsEnd(who string, w Window, a *Audit) {
 		case !s.isGone(p) || s.hasLeftFleet(p) || cmp.Or(p.Quitting, p.Ended) > s.s.Calendar().Close(w.Last) && s.losses.vanished == nil:
 		case s.isDeserted(p):
 			awaited = append(awaited, name, Name{Region: name.Region})
-		case !hasAged && !plan.Ephemeral:
+		case !hasAged && !plan.Ephemeral, a.LacksQuorum && s.hasLostHalf():
 			awaited = append(awaited, name)
 		}
 	}

@@ -220,13 +220,14 @@ func (u *turmoil) changeFolder() {
 	u.Start(u.swapped, scenario.SameDisk)
 }
 
-// calmDown ends the faults. In half of the schedules all nodes come back. It returns those that do not.
+// calmDown ends the faults. In half of the schedules all nodes come back. It returns those that do not,
+// which are at most two, since a row has three replicas.
 func (u *turmoil) calmDown() (gone []int) {
 	if u.mend(); u.lone >= 0 {
 		u.joinLone()
 	}
 	if u.random.IntN(2) == 0 {
-		gone = u.any(without(u.down(), append([]int{u.swapped}, u.s.Seeds...)...))
+		gone = u.some(without(u.down(), append([]int{u.swapped}, u.s.Seeds...)...), 2)
 	}
 	u.tell("start all but %v", gone)
 	u.startAll(without(u.down(), gone...), scenario.SameDisk)

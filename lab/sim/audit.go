@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -62,6 +63,7 @@ func (m *machine) tally() {
 func (m *machine) audit(plan scenario.Audit) {
 	a := &check.Audit{Audit: plan, Failure: "no reply"}
 	m.life.Audits = append(m.life.Audits, a)
+	a.LacksQuorum = slices.ContainsFunc(m.node.Status(m.clock()).Problems, func(p node.Problem) bool { return p.Code == node.ProblemNoQuorum })
 	ask := node.Ask{Window: plan.Window, ByRegion: plan.ByRegion, Once: true}
 	if plan.Named {
 		ask.Metrics = []string{scenario.WritesCounter, scenario.WritesByProcess, scenario.WritesDistribution}
