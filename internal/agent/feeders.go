@@ -13,7 +13,8 @@ import (
 
 // FeedersWait says why followed logs are not being counted.
 const FeedersWait = "followed logs and other named writes are waiting, since this node's disk may lack an earlier process's last writes, and it is asking its peers for those. " +
-	"That takes up to two minutes while a node is away, and lasts for as long as it reaches no peer that has them. The lines wait in their logs, and will reach windows"
+	"That takes up to two minutes while a node is away, and lasts for as long as it reaches no peer that has them. " +
+	"On a fleet that was restored from copies it lasts until you run 'peerstat forget --seeds', and every node is started or forgotten. The lines wait in their logs, and will reach windows"
 
 // feedersWaitUsually is for how long after a start named writes may wait in a healthy fleet.
 const feedersWaitUsually = 15 * time.Second

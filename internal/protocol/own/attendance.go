@@ -18,6 +18,7 @@ import (
 // Names is what the roster knows of the nodes around this one. See roster.Roster.
 type Names interface {
 	Knows(epoch int64) bool
+	Copied() bool
 	Predecessor() (counted int64, sure bool)
 	RanBefore(epoch int64) bool
 	Earlier(started time.Duration) roster.Earlier

@@ -74,6 +74,9 @@ type check struct {
 	absentAt time.Duration
 	// wanted is set once a feeder needs the result, asked once a read has ended, and answered once one has succeeded.
 	wanted, asking, asked, answered bool
+	// mayAsk is set once the node has joined, and any wait of restore is over.
+	mayAsk  bool
+	restore restore
 	// lacksOlder is set from a read that gave errOlderDue until the next has ended.
 	lacksOlder bool
 	// hasNames is set once the roster has been sure of the predecessor for good. followsUnlogged is set if that one took no named writes.
@@ -118,7 +121,9 @@ func (b *Book) lacksLatest() bool {
 }
 
 // CheckingBatchCheckpoints is Checking for the feeders inside the agent. Their senders cannot wait for long, so batch checkpoints in doubt are given up.
-func (b *Book) CheckingBatchCheckpoints() bool { return b.lacksLatest() && !b.isOverdue() }
+func (b *Book) CheckingBatchCheckpoints() bool {
+	return b.lacksLatest() && !b.isOverdue() && (!b.awaitsFleet() || b.age() < askFor)
+}
 
 func (b *Book) isOverdue() bool { return b.check.asked && b.check.askedAt-b.check.joinedAt >= askFor }
 
@@ -159,6 +164,9 @@ func (b *Book) across(a awaited, g gap) awaited {
 // awaited goes back from this process through those that have left a log or stopped, to the first that is not accounted for.
 func (b *Book) awaited() awaited {
 	c, a := &b.check, awaited{before: b.check.firstEpoch}
+	if b.awaitsFleet() || c.restore.isOutlived { // The original may have run until this process began.
+		return awaited{counted: a.before - 1, before: a.before, sure: true}
+	}
 	a.counted, a.sure = b.predecessor()
 	if !c.behind && b.logAccountsFor(a) {
 		a = b.across(a, c.inherited)
@@ -270,7 +278,12 @@ func (b *Book) Check(read func(settle.Query, func([]settle.Row, error))) time.Du
 	if c.joinedAt = cmp.Or(c.joinedAt, b.host.Now.Mono); b.feeders.gap != (gap{}) {
 		b.saveGap()
 	}
-	if b.host.Now.Mono >= b.askAt() {
+	if b.awaitsFleet() {
+		if next := b.stepRestore(read); c.restore.waits {
+			return next
+		}
+	}
+	if c.mayAsk = true; b.host.Now.Mono >= b.askAt() {
 		if b.host.LacksNodes() {
 			c.absentAt = b.host.Now.Mono
 		}

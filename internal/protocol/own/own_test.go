@@ -63,6 +63,8 @@ type alone struct{ counted, ran int64 }
 
 func (alone) Knows(int64) bool { return true }
 
+func (alone) Copied() bool { return false }
+
 func (a alone) Predecessor() (int64, bool) { return a.counted, true }
 
 func (a alone) RanBefore(int64) bool { return a.counted > 0 }
