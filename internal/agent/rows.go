@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -52,9 +53,44 @@ func (r *savedRows) open(dataDir string) settle.Store {
 	}
 	r.dir = r.choose(dataDir)
 	r.report(store.Stamp(r.dir, r.owner()))
+	for _, second := range rowsFolders.Seconds(dataDir, r.owner(), r.dir) {
+		if err := r.absorb(second, ceiling); err != nil {
+			r.agent.set(true, "rows_damaged", "%s has more of this fleet's history, which cannot be moved: %v. "+
+				"Check the disk, its free space and --data-dir's permissions, and restart", second, err)
+		}
+	}
 	r.store = rowstore.Open(r.dir, ceiling, r.report)
 	r.held = r.store
 	return r.held
+}
+
+// absorb moves the rows of a second folder into the first. Of two copies it keeps the heavier, as replicas do.
+func (r *savedRows) absorb(second string, ceiling int64) (err error) {
+	into, from := rowstore.Open(r.dir, ceiling, r.report), rowstore.Open(second, ceiling, r.report)
+	if !into.IsListed() || !from.IsListed() {
+		err = errors.New("not all files can be listed")
+	}
+	held := maps.Collect(into.All())
+	for key, weight := range from.All() {
+		if err != nil || weight <= held[key] {
+			continue
+		}
+		row, unread := from.Get(key)
+		if unread == nil {
+			into.Put(row)
+			into.CatchUp()
+		} else if !errors.Is(unread, settle.ErrNoRow) { // The store has reported its damage.
+			err = unread
+		}
+		if into.Lag() >= settle.Behind {
+			err = rowstore.ErrBehind
+		}
+	}
+	_ = from.Close() // It has nothing new to write.
+	if err = errors.Join(err, into.Close()); err != nil {
+		return err
+	}
+	return os.RemoveAll(second)
 }
 
 // mayHaveReadings is false only if the disk shows in time that none of some rows has a metric.

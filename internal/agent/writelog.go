@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"os"
 	"regexp"
 	"runtime"
 	"sync/atomic"
@@ -64,14 +65,27 @@ func (l *writeLog) open(a *Agent, dataDir string, isCopy bool) *own.Book {
 		Log: l.Log, Region: a.cfg.Region, Name: a.cfg.Name, Epochs: clock.Epochs{Length: a.cfg.Epoch}, IsCopy: isCopy,
 		Seat: udp.Seat(a.bind), Machine: udp.Machine(a.bind),
 		AwaitSync: func(t wal.Ticket) { _ = l.awaitSynced(t, rowWait) }, // The row goes either way.
+		Report:    l.reportDamage,
 	})
-	a.set(err != nil, "log_damaged", "some of the write log cannot be read: %v. Windows lack those of its writes that no peer had taken. "+
-		"Check the disk and --data-dir's permissions; the notice ends at the next start", err)
+	for _, second := range logFolders.Seconds(dataDir, l.fleet(), l.path) {
+		isWhole, failure := book.Absorb(wal.New(store.NewDir(second)))
+		if err = errors.Join(err, failure); isWhole {
+			_ = os.RemoveAll(second) // The next start tries again.
+		}
+	}
+	if err != nil {
+		l.reportDamage(err)
+	}
 	l.batchCheckpoints, l.currentBatchCheckpoints = book.BatchCheckpoints()
 	l.lostWrites = book.LostWrites()
 	outdate(l.rekeyed)
 	l.Hurry() // so that the folder says whose it is before it has a row
 	return book
+}
+
+func (l *writeLog) reportDamage(err error) {
+	l.agent.set(true, "log_damaged", "some of the write log cannot be read: %v. Windows lack those of its writes that no peer had taken. "+
+		"A file that is not damaged is tried again, and windows wait for it unless you delete it. Check the disk and --data-dir's permissions; the notice ends at the next start", err)
 }
 
 // run returns once the node is done, and all is synced.

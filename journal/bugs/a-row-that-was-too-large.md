@@ -5,12 +5,13 @@ A tester sent one request of 3.8 MB: 4,000 series with 700 bytes of labels, for 
 ## The cause
 
 The node's summary spelt each label once, and took 3 MB. Its row spelt them once for each of 16 metric shards, and passed 32 MiB. Only sums were fitted to size, and this row was one page. The store then dropped it.
+The property test then showed that the fitting of sums could loop for ever. It asked the whole to shrink by the excess of its 16 parts, which was more than the whole had.
 
 ## The fix
 
 - A period's metric shards always share a dictionary, which be262857 reads too. That request keeps all its series.
 - `Period.Append` fits whatever it is given, so no path can make a row that is too large.
-- When room runs out, small labelled metrics now fold before any metric is dropped. Until now 2,000 counters of 18 long series each lost whole metrics, with a flag.
+- When room runs out, small labelled metrics now fold before any metric is dropped.
 - A row of an earlier log that is too large is encoded again before it is stored.
 
 See [the ceilings of a row](../the-ceilings-of-a-row.md).

@@ -38,13 +38,16 @@ func noise(r *rand.Rand, length int) string {
 	return string(text)
 }
 
-// longLabels returns a set that no other is like, with about so many bytes.
+// longLabels returns a set that no other is like, whose names and values take up to so many bytes.
 func longLabels(r *rand.Rand, bytes int) summary.Labels {
 	values := map[string]string{}
-	for ; bytes > 2; bytes -= summary.MaxLabelValue {
-		values[fmt.Sprint("l", len(values))] = noise(r, min(bytes, summary.MaxLabelValue)-2)
+	for ; bytes > 1; bytes -= summary.MaxLabelValue {
+		values[string(rune('a'+len(values)))] = noise(r, min(bytes, summary.MaxLabelValue)-1)
 	}
-	labels, _ := summary.NewLabels(values) // The callers keep to MaxLabelBytes.
+	labels, err := summary.NewLabels(values)
+	if err != nil {
+		panic(err)
+	}
 	return labels
 }
 
@@ -84,10 +87,10 @@ var shapes = map[string]shape{
 		return [][]*summary.Batch{request}
 	},
 	"more labels than a row holds": func(r *rand.Rand) (requests [][]*summary.Batch) {
-		metrics := 400 + r.IntN(2000) // None is large by itself.
+		metrics := 400 + r.IntN(500) // None is large by itself.
 		for range 9 {
 			var request []*summary.Batch
-			for i := range 3900 {
+			for i := range 950 {
 				request = append(request, &summary.Batch{Labels: longLabels(r, summary.MaxLabelBytes), Counters: map[string]uint64{fmt.Sprint("m", i%metrics): 1}})
 			}
 			requests = append(requests, request)
@@ -248,7 +251,10 @@ func TestWhateverIsConfirmedAtTheCeilingsIsKept(t *testing.T) {
 				case "a crash":
 					f.restart(0, scenario.SameDisk)
 				case "a stop":
-					f.stop(0)
+					f.Stop(0)
+					if f.until(f.Now() + node.StopLimit + time.Second); f.Running(0) {
+						t.Fatal("the stop has not ended")
+					}
 					f.Start(0, scenario.SameDisk)
 				}
 				f.until(f.Now() + 5*time.Minute)

@@ -28,14 +28,13 @@ func (f FleetFolders) nameFor(owner Owner, nth int) string {
 	return fmt.Sprintf("%s%010d", f.Prefix, crc32.ChecksumIEEE(fmt.Appendf(nil, "%q%q%q%q%d", owner.Network, owner.Region, owner.Name, owner.Keys[0], nth)))
 }
 
-// Choose returns the owner's folder, which may not exist yet, and the other fleets'. The owner has at least one key.
-func (f FleetFolders) Choose(dataDir string, owner Owner) (own string, others []string) {
+// survey lists the folders that say that they are the owner's, those that say nothing, and the other fleets'. named is the one that has the owner's name.
+func (f FleetFolders) survey(dataDir string, owner Owner) (named string, stamped, unstamped, others []string) {
 	entries, _ := os.ReadDir(dataDir) // A directory that cannot be read is reported by the first write.
-	named := regexp.MustCompile("^" + regexp.QuoteMeta(f.Prefix) + `\d{10}$`)
-	var stamped, unstamped []string
+	hashed := regexp.MustCompile("^" + regexp.QuoteMeta(f.Prefix) + `\d{10}$`)
 	for _, entry := range entries {
 		dir, isNumbered := filepath.Join(dataDir, entry.Name()), f.Numbered.MatchString(entry.Name())
-		if !isNumbered && !named.MatchString(entry.Name()) || entry.Name() == f.Link && f.isLinked(dataDir) {
+		if !isNumbered && !hashed.MatchString(entry.Name()) || entry.Name() == f.Link && f.isLinked(dataDir) {
 			continue
 		}
 		stamp, err := Load(dir, owner, func([]byte) error { return nil })
@@ -48,15 +47,34 @@ func (f FleetFolders) Choose(dataDir string, owner Owner) (own string, others []
 			unstamped = append(unstamped, dir)
 		}
 	}
-	for nth := 0; own == "" || slices.Contains(others, own); nth++ {
-		own = filepath.Join(dataDir, f.nameFor(owner, nth))
+	for nth := 0; named == "" || slices.Contains(others, named); nth++ {
+		named = filepath.Join(dataDir, f.nameFor(owner, nth))
 	}
+	return named, stamped, unstamped, others
+}
+
+// Seconds returns the owner's folders beside the one that Choose gave. Such a one is from a start that could not read the directory
+// or that had only a later key, or from a copy that followed the link. The caller moves what it has into the first, and deletes it.
+func (f FleetFolders) Seconds(dataDir string, owner Owner, chosen string) []string {
+	named, stamped, unstamped, _ := f.survey(dataDir, owner)
+	if slices.Contains(unstamped, named) {
+		stamped = append(stamped, named)
+	}
+	first, unread := os.Stat(chosen)
+	return slices.DeleteFunc(stamped, func(dir string) bool {
+		second, err := os.Stat(dir)
+		return unread != nil || err != nil || os.SameFile(first, second) // An operator's link may lead to it.
+	})
+}
+
+// Choose returns the owner's folder, which may not exist yet, and the other fleets'. The owner has at least one key.
+func (f FleetFolders) Choose(dataDir string, owner Owner) (own string, others []string) {
+	own, stamped, unstamped, others := f.survey(dataDir, owner)
 	if len(stamped) == 0 && !slices.Contains(unstamped, own) {
 		stamped = unstamped // A full disk or a power cut can take a stamp.
 	}
 	if len(stamped) > 0 {
-		// A second folder is from a start that could not read the directory, or that had only a later key, and has the less.
-		// Where the file system does not date them, the first key's is the likelier.
+		// The oldest is likely to know the most of feeders. Where the file system does not date them, the first key's is taken.
 		oldest := stamped[max(slices.Index(stamped, own), 0)]
 		for _, dir := range stamped {
 			if born(dir) < born(oldest) {

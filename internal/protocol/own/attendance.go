@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
+	"peerstat/internal/protocol/wal"
 )
 
 // Names is what the roster knows of the nodes around this one. See roster.Roster.
@@ -47,6 +49,8 @@ type attendance struct {
 	// relives is set if the last epoch to close, at attendedAt, had closed before.
 	relives    bool
 	attendedAt time.Duration
+	// lacksRow is set if the start could not read one of the latest rows, which may yet be.
+	lacksRow bool
 	// born is the first epoch of a process that found no log, until it knows whether its name is new.
 	born int64
 	// elsewhere, if not zero, is the first epoch that the node spent in a fleet with another epoch length. It stayed there until born.
@@ -92,6 +96,10 @@ func (b *Book) attend(epoch int64) (ids ident.Ranges, again bool) {
 		b.makeUp(a.next, epoch-1)
 	}
 	ids, again = b.host.ID.Range(), a.accounted.Has(epoch)
+	if a.lacksRow && a.attendedAt == 0 && !again { // The predecessor may have written in this epoch too.
+		b.coverOwnID(epoch, epoch)
+		again = true
+	}
 	if again && a.attendedAt == 0 {
 		ids = nil
 	} else if again || a.relives {
@@ -339,7 +347,8 @@ func (b *Book) recallAttendance(cfg Config) {
 		if next != 0 && key.Start < settle.MinuteOf(cfg.Epochs, a.accounted.Last()-newsTakes).Start {
 			break
 		}
-		_, row, _ := b.readRow(key) // Decode fails too.
+		_, row, unread := b.readRow(key) // Decode fails too.
+		a.lacksRow = a.lacksRow || b.unopened[key] || unread != nil && !errors.Is(unread, wal.ErrDamaged)
 		if at := slices.IndexFunc(b.rebuilt, func(r settle.Row) bool { return r.Key == key }); at >= 0 {
 			row = b.rebuilt[at]
 		}

@@ -74,6 +74,8 @@ type check struct {
 	absentAt time.Duration
 	// wanted is set once a feeder needs the result, asked once a read has ended, and answered once one has succeeded.
 	wanted, asking, asked, answered bool
+	// lacksEntries is set while named writes wait for some that the log could not give (unopened.go).
+	lacksEntries bool
 	// mayAsk is set once the node has joined, and any wait of restore is over.
 	mayAsk  bool
 	restore restore
@@ -113,7 +115,9 @@ func (b *Book) WantCheck() bool {
 func (b *Book) age() time.Duration { return b.host.Now.Mono - b.check.began }
 
 // Checking reports whether named writes and positions must wait for the replicas.
-func (b *Book) Checking() bool { return b.lacksLatest() || b.check.wanted && b.check.lacksOlder }
+func (b *Book) Checking() bool {
+	return b.lacksLatest() || b.check.wanted && (b.check.lacksOlder || b.check.lacksEntries)
+}
 
 func (b *Book) lacksLatest() bool {
 	c := &b.check

@@ -78,6 +78,9 @@ type Host struct {
 type Book struct {
 	host Host
 	log  *wal.Log
+	// opened is what Open was given, and recalled the tenure of the log's last process.
+	opened   Config
+	recalled body.Tenure
 	// awaitSync runs beside the node. It returns once an entry is synced, or the disk has had its time.
 	awaitSync func(wal.Ticket)
 
@@ -115,7 +118,11 @@ type Book struct {
 	gapped  []*rebuilding
 	mending mending
 	unread  []settle.Key
-	damaged []damagedRow
+	// unopened are those of the unread that have entries.
+	unopened map[settle.Key]bool
+	damaged  []damagedRow
+	// isUnlisted is set if Open could not list the log's files.
+	isUnlisted bool
 	// rereadAt is when the unread rows that the log has failed to give are tried again.
 	rereadAt time.Duration
 
@@ -150,7 +157,7 @@ type takenRow struct {
 func New() *Book {
 	return &Book{
 		log: wal.New(nil), awaitSync: func(wal.Ticket) {}, untaken: map[settle.Key]uint64{}, loose: map[settle.Key]settle.Row{},
-		check: check{arrived: map[arrival]uint64{}},
+		unopened: map[settle.Key]bool{}, check: check{arrived: map[arrival]uint64{}},
 	}
 }
 
@@ -204,6 +211,7 @@ func (b *Book) booked(key settle.Key) settle.Key {
 
 // Step starts the work that is due. It has no time of its own: a node calls it at each close, and that is often enough.
 func (b *Book) Step() {
+	b.giveUpUnopened()
 	if b.feeders.lostWrites && b.open != 0 && b.age() > batchCheckpointsLast {
 		b.feeders.lostWrites, b.feeders.changed = false, true
 		b.saveIndexes()

@@ -35,6 +35,10 @@ type survivors struct {
 	covered map[string]uint64
 }
 
+func newSurvivors() survivors {
+	return survivors{covered: map[string]uint64{}, logged: map[string]*loggedWrites{}}
+}
+
 type loggedWrites struct {
 	feeder
 	top uint64

@@ -1,12 +1,14 @@
 package own
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
+	"peerstat/internal/protocol/wal"
 )
 
 // A full disk, damage or an unpacked backup can leave a gap among a row's entries. If the row was sent after the gap began,
@@ -115,11 +117,12 @@ func (b *Book) Mend(read func(settle.Query, func([]settle.Row, error))) time.Dur
 
 func (b *Book) mend(r *rebuilding, copies []settle.Row, areAll bool) {
 	var best *rebuilding
-	b.host.Offload(func() { best = b.rebuildFrom(copies, r) }, func() {
+	var err error
+	b.host.Offload(func() { best, err = b.rebuildFrom(copies, r) }, func() {
 		b.mending.reads, b.mending.askAt = b.mending.reads-1, b.host.Now.Mono+mendGap
 		switch at := slices.Index(b.gapped, r); {
 		case at < 0: // A stop has released it.
-		case best.mayLackMore() && !areAll:
+		case best.mayLackMore() && (!areAll || err != nil):
 			b.gapped[at] = best
 		default:
 			b.gapped = slices.Delete(b.gapped, at, at+1)
@@ -130,25 +133,30 @@ func (b *Book) mend(r *rebuilding, copies []settle.Row, areAll bool) {
 }
 
 // rebuildFrom returns a row as rebuilt from the heaviest copy of it among some rows of its minute. It waits for the disk.
-func (b *Book) rebuildFrom(copies []settle.Row, r *rebuilding) *rebuilding {
+// With an error it may have passed over a better one.
+func (b *Book) rebuildFrom(copies []settle.Row, r *rebuilding) (_ *rebuilding, failure error) {
 	for _, c := range copies {
 		if c.Period, c.Booked = r.row.Period, r.row.Booked; c.Key != r.row.Key || c.Weight <= r.base {
 			continue
 		}
 		better := &rebuilding{replay: newReplay(r.origin, c.Key, r.region, b.host.Epochs), tenure: r.tenure}
-		if better.begin(c, c.Weight, b.host.Epochs) != nil {
+		err := better.begin(c, c.Weight, b.host.Epochs)
+		if err == nil {
+			err = b.log.ReadEntries(streamOf(c.Key), func(number uint64, encoded []byte) {
+				if e, err := readEntry(encoded); err == nil {
+					better.take(number, e)
+				}
+			})
+		}
+		if err != nil && !errors.Is(err, wal.ErrDamaged) { // Open has reported any damage.
+			failure = err
 			continue
 		}
-		_ = b.log.ReadEntries(streamOf(c.Key), func(number uint64, encoded []byte) { // Open has reported any damage.
-			if e, err := readEntry(encoded); err == nil {
-				better.take(number, e)
-			}
-		})
 		if better.covered >= r.covered && better.finish() {
 			r = better
 		}
 	}
-	return r
+	return r, failure
 }
 
 // releaseGapped is for a stop, which may be the last use of this disk. Each such row says that its last epoch is incomplete.

@@ -37,8 +37,13 @@ func (b *Book) learn(rows []settle.Row) {
 		c.endings = map[uint32]ending{}
 	}
 	for _, r := range rows {
+		if r.ID != b.host.ID && r.ID != b.feeders.node || b.isOwnBoot(r.Boot) {
+			continue
+		}
 		figures, err := body.Decode(r.Body)
-		if err != nil || r.ID != b.host.ID && r.ID != b.feeders.node || b.isOwnBoot(r.Boot) {
+		if err != nil { // It may be of a process that ran after the log's end, and have any feeder's marks.
+			later[r.Boot], ranUntil = true, c.firstEpoch
+			b.feeders.lose(c.firstEpoch)
 			continue
 		}
 		e, ran := c.endings[r.Boot], figures.RanUntil(b.host.Epochs)

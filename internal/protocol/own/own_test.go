@@ -44,6 +44,10 @@ type host struct {
 	ran int64
 	// isDamaged is set once a start may find a file to be damaged.
 	isDamaged bool
+	// unreadable, if not empty, ends the names of the files that cannot be read.
+	unreadable string
+	// second, if not nil, has another log that the next process absorbs.
+	second *disktest.Disk
 	// The next process has this region, name, seat and machine.
 	region, name  string
 	seat, machine uint32
@@ -85,12 +89,17 @@ func newHost(t *testing.T) *host {
 
 // start ends any process where it stands, and starts one in the next epoch.
 func (h *host) start(isCopy bool) {
-	log := wal.New(h.disk.Dir("log"))
+	log := wal.New(faultyDir{h.disk.Dir("log"), h})
 	book, err := own.Open(own.Config{
 		Log: log, Region: h.region, Name: h.name, Epochs: epochs, IsCopy: isCopy, Seat: h.seat, Machine: h.machine, AwaitSync: func(wal.Ticket) { log.Sync() },
 	})
-	if err != nil && (!h.isDamaged || !errors.Is(err, wal.ErrDamaged)) {
+	if err != nil && (!h.isDamaged || !errors.Is(err, wal.ErrDamaged)) && !errors.Is(err, errUnreadable) {
 		h.t.Fatal(err)
+	}
+	if h.second != nil {
+		if isWhole, err := book.Absorb(wal.New(h.second.Dir("log"))); !isWhole || err != nil {
+			h.t.Fatal(err)
+		}
 	}
 	h.log, h.book, h.jobs, h.boot = log, book, nil, h.boot+1
 	book.Start(own.Host{

@@ -34,20 +34,24 @@ type Config struct {
 	Seat, Machine uint32
 	// AwaitSync is called beside the node. It returns once the entry is synced, or the disk has had its time.
 	AwaitSync func(wal.Ticket)
+	// Report, if not nil, is told of each row that cannot be read after Open. It is called on the node.
+	Report func(error)
 }
 
 // Open returns a Book with what earlier processes left in a log. With an error it still works, and lacks what could not be read.
 func Open(cfg Config) (*Book, error) {
 	b := New()
-	b.log, b.awaitSync, b.check.covered, b.check.logged = cfg.Log, cfg.AwaitSync, map[string]uint64{}, map[uint32]bool{}
+	b.opened, b.log, b.awaitSync, b.check.covered, b.check.logged = cfg, cfg.Log, cfg.AwaitSync, map[string]uint64{}, map[uint32]bool{}
 	streams, err := b.log.Recover()
+	b.isUnlisted = err != nil
 	if slices.Contains(streams, wal.Stream{Name: feedersStream}) {
 		err = errors.Join(err, b.feeders.load(b.log, cfg))
 	}
 	err = errors.Join(err, b.batchCheckpoints.load(b.log, streams))
 	b.recallTenure()
+	b.recalled = b.namesakes.own
 	b.recallLife(cfg)
-	found := survivors{covered: map[string]uint64{}, logged: map[string]*loggedWrites{}}
+	found := newSurvivors()
 	for _, s := range streams {
 		key, isRow := keyOf(s.Name)
 		if isRow {
@@ -55,9 +59,9 @@ func Open(cfg Config) (*Book, error) {
 		}
 		switch {
 		case isRow && s.HasEntries:
-			failure := b.rebuild(key, cfg, &found)
-			if err = errors.Join(err, failure); failure != nil && !errors.Is(failure, wal.ErrDamaged) && !b.isDamaged(key) {
-				found.covered[s.Name] = math.MaxUint64 // Its files stay, for a process that can read them.
+			recovered := b.rebuild(key, &found, b.recallEntries(key))
+			if err = errors.Join(err, recovered.err); !b.keepRecovered(recovered) {
+				found.covered[s.Name], b.unread, b.unopened[key] = math.MaxUint64, append(b.unread, key), true
 			}
 		case isRow:
 			b.unread = append(b.unread, key)
@@ -72,6 +76,7 @@ func Open(cfg Config) (*Book, error) {
 	})
 	b.recallAttendance(cfg)
 	b.holdGapped()
+	b.check.lacksEntries = len(b.unopened) > 0
 	isDamaged := err != nil || b.damaged != nil
 	b.feeders.lostWrites = b.feeders.lostWrites || isDamaged
 	b.batchCheckpoints.order(b.log, b.feeders.sound && !isDamaged)
@@ -86,6 +91,9 @@ func Open(cfg Config) (*Book, error) {
 // checkRows reads the newest finished rows, so that damage to them is known before any retry comes.
 func (b *Book) checkRows(found *survivors, epochs clock.Epochs) (damage error) {
 	for i, end, bytes := len(b.unread)-1, max(len(b.unread)-checkedRows, 0), 0; i >= end && bytes < checkedBytes; i-- {
+		if b.unopened[b.unread[i]] {
+			continue
+		}
 		if covered, row, err := b.readRow(b.unread[i]); err == nil {
 			found.add(row, covered)
 			bytes += len(row.Body)
@@ -137,32 +145,54 @@ func (b *Book) readRowToPut(key settle.Key) (settle.Row, error) {
 	return row, nil
 }
 
-// rebuild adds to a row's last checkpoint or snapshot the writes that came after it.
-func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
-	stream, again := streamOf(key), newReplay(summary.Origin{ID: key.ID, Boot: key.Boot}, key, "", cfg.Epochs)
+// recovery is what the log has of a row with entries.
+type recovery struct {
+	*rebuilding
+	key settle.Key
+	// isRemnant is set if what came before the entries is damaged. They are then likely to give way to a replica's copy of the row.
+	isRemnant bool
+	// hasLost is set if damage may have taken writes, and hasBody if anything is left.
+	hasLost, hasBody bool
+	// isUnread is set if a later try may find more. Any other error is damage.
+	isUnread bool
+	err      error
+}
+
+// lastCopy returns a row as of its last checkpoint or snapshot. The error is the snapshot's.
+func (b *Book) lastCopy(key settle.Key) (*rebuilding, error) {
+	cfg := b.opened
+	blank := rebuilding{replay: newReplay(summary.Origin{ID: key.ID, Boot: key.Boot}, key, "", cfg.Epochs), tenure: b.recalled}
 	if key.ID == ident.Of(cfg.Region, cfg.Name) {
-		again.origin.Name = cfg.Name
+		blank.origin.Name = cfg.Name
 	}
 	if key.ID.Region == ident.RegionOf(cfg.Region) {
-		again.region = cfg.Region
+		blank.region = cfg.Region
 	}
-	covered, row, damage := b.readRow(key)
+	covered, row, err := b.readRow(key)
+	if through, data := b.log.ReadCheckpoint(streamOf(key)); through > covered {
+		if r := blank; r.begin(decodeRow(key, through, data), through, cfg.Epochs) == nil { // Otherwise its entries stand in for it.
+			return &r, err
+		}
+	}
+	if undecoded := blank.begin(row, covered, cfg.Epochs); undecoded != nil {
+		err = fmt.Errorf("the snapshot of %s: %w", streamOf(key), undecoded)
+	}
+	return &blank, err
+}
+
+// rebuild adds to a row's last copy the writes that came after it, and shows each entry to visit. It waits for the disk, and does not change the Book.
+func (b *Book) rebuild(key settle.Key, found *survivors, visit func(number uint64, e entry, recent int64)) recovery {
+	stream := streamOf(key)
+	r, damage := b.lastCopy(key)
 	if damage != nil && !errors.Is(damage, wal.ErrDamaged) {
-		return damage
+		return recovery{key: key, isUnread: true, err: damage}
 	}
-	if through, data := b.log.ReadCheckpoint(stream); through > covered {
-		covered, row = through, decodeRow(key, through, data)
-	}
-	r := &rebuilding{replay: again, tenure: b.namesakes.own}
-	undecoded := r.begin(row, covered, cfg.Epochs)
-	// Without what came before them, the entries are likely to give way to a replica's copy of the row.
-	isRemnant := damage != nil && row.Weight == 0 || undecoded != nil
+	isRemnant := damage != nil && r.row.Weight == 0
 	if !isRemnant {
-		found.add(row, covered)
+		found.add(r.row, r.covered)
 	}
 	var unreadable error
 	recent := r.open - unsavedEpochs // Earlier writes have left, or a later process has doubts about them.
-	noted, page, previous := b.feeders.unsent.noted(key), uint64(0), uint64(0)
 	err := b.log.ReadEntries(stream, func(number uint64, encoded []byte) {
 		e, err := readEntry(encoded)
 		if err != nil {
@@ -173,6 +203,20 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 			return
 		}
 		found.take(e, entryRef{stream: stream, number: number})
+		visit(number, e, recent)
+		r.take(number, e)
+	})
+	if err != nil && !errors.Is(err, wal.ErrDamaged) {
+		return recovery{key: key, isUnread: true, err: err}
+	}
+	err = cmp.Or(err, unreadable)
+	return recovery{rebuilding: r, key: key, isRemnant: isRemnant, hasLost: isRemnant || err != nil, hasBody: r.finish(), err: errors.Join(damage, err)}
+}
+
+// recallEntries returns what Open does with each entry of a row. Those from the epoch recent on may have reached no peer.
+func (b *Book) recallEntries(key settle.Key) func(number uint64, e entry, recent int64) {
+	noted, page, previous := b.feeders.unsent.noted(key), uint64(0), uint64(0)
+	return func(number uint64, e entry, recent int64) {
 		if number != previous+1 { // A close has used up a number.
 			page = number
 		}
@@ -186,26 +230,29 @@ func (b *Book) rebuild(key settle.Key, cfg Config, found *survivors) error {
 		if e.batchCheckpoint.data != nil {
 			b.batchCheckpoints.recovered = append(b.batchCheckpoints.recovered, batchCheckpoint{e.batchCheckpoint.number, slices.Clone(e.batchCheckpoint.data)})
 		}
-		r.take(number, e)
-	})
-	err = cmp.Or(err, unreadable)
-	if b.check.covered[stream] = r.covered; isRemnant || errors.Is(err, wal.ErrDamaged) {
-		b.noteDamage(key, cfg.Epochs)
+	}
+}
+
+// keepRecovered sees to a row's delivery, and reports false if it must be read again.
+func (b *Book) keepRecovered(r recovery) bool {
+	if r.isUnread {
+		return false
+	}
+	if b.check.covered[streamOf(r.key)] = r.covered; r.hasLost {
+		b.noteDamage(r.key, b.opened.Epochs)
 	}
 	switch {
-	case err != nil && !errors.Is(err, wal.ErrDamaged):
-		return err
-	case !r.finish():
-		b.log.Drop(stream)
-	case isRemnant:
+	case !r.hasBody:
+		b.log.Drop(streamOf(r.key))
+	case r.isRemnant:
 		r.row.Weight = 1
-		b.keepRebuilt(r)
+		b.keepRebuilt(r.rebuilding)
 	case r.mayLackMore():
-		b.gapped, b.rebuilt = append(b.gapped, r), append(b.rebuilt, r.row)
+		b.gapped, b.rebuilt = append(b.gapped, r.rebuilding), append(b.rebuilt, r.row)
 	default:
-		b.keepRebuilt(r)
+		b.keepRebuilt(r.rebuilding)
 	}
-	return errors.Join(damage, undecoded, err)
+	return true
 }
 
 // keepRebuilt has a row replace its entries, and be Put.
@@ -218,32 +265,51 @@ func (b *Book) keepRebuilt(r *rebuilding) {
 	b.rebuilt = append(b.rebuilt, r.row)
 }
 
-// readMore hands over some more of the rows that earlier processes finished, the newest first.
+// readMore hands over some more of the rows that earlier processes left, the newest first.
 func (b *Book) readMore() {
 	if len(b.unread) == 0 || b.host.Now.Mono < b.rereadAt {
 		return
 	}
-	unread, rows, damaged := b.unread, []settle.Row(nil), []settle.Key(nil)
-	var failed []settle.Key
+	unread, unopened, found := b.unread, maps.Clone(b.unopened), newSurvivors()
+	var rows []settle.Row
+	var recovered []recovery
+	var damaged, failed []settle.Key
+	var failure error
 	b.offload(func() {
 		for bytes := 0; len(unread) > 0 && bytes < readBytes; unread = unread[:len(unread)-1] {
-			if r, err := b.readRowToPut(unread[len(unread)-1]); errors.Is(err, wal.ErrDamaged) {
-				damaged = append(damaged, r.Key)
+			key := unread[len(unread)-1]
+			if unopened[key] {
+				recovered = append(recovered, b.rebuild(key, &found, func(uint64, entry, int64) {}))
+				continue
+			}
+			r, err := b.readRowToPut(key)
+			if failure = cmp.Or(failure, err); errors.Is(err, wal.ErrDamaged) {
+				damaged = append(damaged, key)
 			} else if err != nil {
-				failed = append(failed, r.Key)
+				failed = append(failed, key)
 			} else if r.Weight > 0 {
 				rows, bytes = append(rows, r), bytes+len(r.Body)
 			}
 		}
 	}, func() {
-		b.unread, b.rebuilt = slices.Concat(failed, unread), rows
-		if failed != nil && len(unread) == 0 {
+		b.rebuilt = append(b.rebuilt, rows...)
+		for _, r := range recovered {
+			if failure = cmp.Or(failure, r.err); !b.keepReopened(r) {
+				failed = append(failed, r.key)
+			}
+		}
+		b.recallReopened(&found)
+		b.unread = slices.Concat(failed, unread)
+		if failed != nil {
 			b.rereadAt = b.host.Now.Mono + rereadAfter
 		}
 		for _, key := range damaged {
 			b.noteDamage(key, b.host.Epochs)
 			b.forgetLostWrites(&feeders{})
 			b.drop(key)
+		}
+		if failure != nil && b.opened.Report != nil {
+			b.opened.Report(failure)
 		}
 	})
 }

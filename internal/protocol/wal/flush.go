@@ -100,6 +100,19 @@ func (l *Log) Sync() {
 	l.failure = nil
 }
 
+// SyncAll calls Sync until no snapshot is queued, and returns any fault.
+func (l *Log) SyncAll() error {
+	for queued := 1; queued > 0; {
+		if l.Sync(); l.Fault() != nil {
+			return l.Fault()
+		}
+		l.mu.Lock()
+		queued = len(l.snapshots)
+		l.mu.Unlock()
+	}
+	return nil
+}
+
 func (l *Log) syncSegments() (failure error) {
 	for _, s := range l.selectSegments(func(s *segment) bool {
 		dirty := s.dirty

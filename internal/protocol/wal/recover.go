@@ -93,7 +93,9 @@ func (l *Log) ReadEntries(stream string, visit func(number uint64, entry []byte)
 func (l *Log) readFrames(stream string, visit func(number uint64, isCheckpoint bool, payload []byte)) (damage error) {
 	for _, s := range l.segmentsOf(stream) {
 		file, err := l.dir.Read(s.file())
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) { // It has been deleted since it was listed.
+			damage = fmt.Errorf("%s %w", s.file(), ErrDamaged)
+		} else if err != nil {
 			return err
 		}
 		next, last := s.first, uint64(0)
