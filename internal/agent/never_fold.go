@@ -62,10 +62,7 @@ func (a *Agent) admit(w *node.Write) (skipped string, err error) {
 func (a *Agent) isRetry(w *node.Write) (taken bool) {
 	if w.Feeder.Sequence > 0 {
 		a.awaitLogCheck()
-		a.drive(func(clock.Time) {
-			latest, _ := a.node.LatestOf(w.Feeder.ID)
-			taken = w.Feeder.Sequence <= latest.Sequence
-		})
+		a.drive(func(clock.Time) { taken = a.node.HasNumber(w.Feeder) })
 	}
 	return taken
 }

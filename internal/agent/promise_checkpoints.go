@@ -29,7 +29,7 @@ func (p *promises) recall(checkpoint []byte) {
 		p.saved = nil
 	}
 	for feeder, n := range p.saved {
-		p.byFeeder[feeder] = promise{n.Due, []*summary.Batch{{Missing: n.Missing, BestEffort: true}}, max(n.Further, 0), true}
+		p.byFeeder[feeder] = promise{due: n.Due, otherwise: []*summary.Batch{{Missing: n.Missing, BestEffort: true}}, further: max(n.Further, 0), lasting: true}
 	}
 }
 

@@ -27,6 +27,8 @@ type promise struct {
 	further   int // epochs, after the next one that it is overdue in
 	// lasting is set if it holds for more than one epoch, and so for the node's next process too.
 	lasting bool
+	// isHeartbeat is as in summary.Promise.
+	isHeartbeat bool
 }
 
 // keepPromises records the promises in a write that was taken.
@@ -36,13 +38,16 @@ func (a *Agent) keepPromises(now clock.Time, batches []*summary.Batch) {
 		if p == nil {
 			continue
 		}
+		if was := a.promises.byFeeder[p.Feeder]; was.isHeartbeat && now.Wall > was.due {
+			a.breakPromise(now, was.otherwise)
+		}
 		delete(a.promises.byFeeder, p.Feeder)
 		switch {
 		case len(p.Otherwise) == 0:
 		case len(a.promises.byFeeder) >= maxPromises:
 			a.breakPromise(now, p.Otherwise)
 		default:
-			a.promises.byFeeder[p.Feeder] = promise{now.Wall + p.Within, p.Otherwise, p.Further, p.Further > 0}
+			a.promises.byFeeder[p.Feeder] = promise{now.Wall + p.Within, p.Otherwise, p.Further, p.Further > 0, p.IsHeartbeat}
 		}
 	}
 }

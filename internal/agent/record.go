@@ -28,6 +28,11 @@ func (a *Agent) Record(epoch *int64, batches ...*summary.Batch) (api.Receipt, er
 	return pending.Receipt(false), err
 }
 
+// FlagRefused is node.Node's.
+func (a *Agent) FlagRefused(at time.Duration, refused *summary.Batch) {
+	a.drive(func(now clock.Time) { a.node.FlagRefused(now, at, refused) })
+}
+
 // WithoutReceipts returns the agent as a sink for input whose sender hears nothing back. It waits for no disk.
 func (a *Agent) WithoutReceipts() local.Sink { return receiptless{a} }
 

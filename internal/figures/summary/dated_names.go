@@ -1,6 +1,9 @@
 package summary
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // DatedLimit returns how many names of a kind a node takes in one hour's dated writes, beside its established ones.
 // One metric shard of a period has room for them, so none is dropped however the names and their dates are spread.
@@ -36,6 +39,15 @@ func (d *DatedNames) Admit(roster *Roster, batches []*Batch) error {
 		}
 	}
 	return nil
+}
+
+// Known returns those of some metrics that dated writes have had, or that are established.
+func (d *DatedNames) Known(roster *Roster, keys []Key) []Key {
+	established := Readings{Roster: roster}
+	return slices.DeleteFunc(slices.Clone(keys), func(key Key) bool {
+		_, isTaken := d.taken[key]
+		return !isTaken && !established.expects(key)
+	})
 }
 
 func (d *DatedNames) release(keys []Key) {

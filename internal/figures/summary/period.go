@@ -66,9 +66,15 @@ func (a *attendance) fields() []*int {
 
 // reporters counts the processes that reported one metric in one epoch, as Metric does. In a coarse period whole is at
 // most that of any epoch and the others at least, and lacking bounds the counted processes that are not whole.
-type reporters struct{ nodes, whole, incomplete, lacking int }
+type reporters struct {
+	nodes, whole, incomplete, lacking int
+	// flagged are those of the incomplete that said so in readings which count no node, as in a dated write. They may be among the whole too.
+	flagged int
+}
 
-func (r *reporters) fields() []*int { return []*int{&r.nodes, &r.whole, &r.incomplete, &r.lacking} }
+func (r *reporters) fields() []*int {
+	return []*int{&r.nodes, &r.whole, &r.incomplete, &r.lacking, &r.flagged}
+}
 
 type periodMetricShard struct {
 	figures *Summary // nil if the metric shard has nothing
@@ -157,7 +163,7 @@ func periodOf(s *Summary, a attendance, counted bool) *Period {
 		shard := periodMetricShard{figures: &Summary{Head: spanHead(s.Epoch, s.Epoch)}, reporters: map[Key]timeline[reporters]{}}
 		shard.figures.gather([]*Summary{part}, plan{window: true, period: true})
 		for _, m := range part.Metrics {
-			shard.reporters[m.Key] = timelineOf(reporters{nodes: m.Nodes * oneIf(counted), whole: m.whole * oneIf(counted), incomplete: m.Incomplete})
+			shard.reporters[m.Key] = timelineOf(reporters{nodes: m.Nodes * oneIf(counted), whole: m.whole * oneIf(counted), incomplete: m.Incomplete, flagged: m.Incomplete * oneIf(!counted)})
 		}
 		p.slices[i] = shard
 	}
@@ -258,11 +264,12 @@ func JoinPeriods(parts ...*Period) (*Period, error) {
 }
 
 func (r reporters) plus(o reporters) reporters {
-	return reporters{min(r.nodes+o.nodes, MaxNodes), min(r.whole+o.whole, MaxNodes), min(r.incomplete+o.incomplete, MaxNodes), min(r.lacking+o.lacking, MaxNodes)}
+	sum := func(a, b int) int { return min(a+b, MaxNodes) }
+	return reporters{sum(r.nodes, o.nodes), sum(r.whole, o.whole), sum(r.incomplete, o.incomplete), sum(r.lacking, o.lacking), sum(r.flagged, o.flagged)}
 }
 
 func (r reporters) over(o reporters) reporters {
-	return reporters{max(r.nodes, o.nodes), min(r.whole, o.whole), max(r.incomplete, o.incomplete), max(r.lacking, o.lacking)}
+	return reporters{max(r.nodes, o.nodes), min(r.whole, o.whole), max(r.incomplete, o.incomplete), max(r.lacking, o.lacking), max(r.flagged, o.flagged)}
 }
 
 // bounds returns a metric's reporters as a coarse period has them.
@@ -289,7 +296,7 @@ func (p *Period) reportersOf(shard int, key Key) func(epoch int64) reporters {
 	r := p.bounds(shard, key)
 	return func(epoch int64) reporters {
 		counted := at(p, p.nodes, epoch).counted
-		return reporters{nodes: min(r.nodes, counted), whole: min(max(r.whole, counted-r.lacking), counted), incomplete: min(r.incomplete, counted)}
+		return reporters{nodes: min(r.nodes, counted), whole: min(max(r.whole, counted-r.lacking), counted), incomplete: min(r.incomplete, counted), flagged: r.flagged}
 	}
 }
 

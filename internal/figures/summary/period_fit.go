@@ -13,7 +13,7 @@ const (
 	// maxReporters bounds the metrics times the epochs of a period that is not coarse. be262857 decodes no more.
 	maxReporters = 1 << 23
 	// maxRuns bounds the runs in all their timelines, each of which takes at most runSize bytes encoded.
-	maxRuns, runSize = 1 << 19, 20
+	maxRuns, runSize = 1 << 19, 24
 )
 
 // Resent returns a process's period as it may be sent again in every epoch of some length. That cost grows as epochs shrink,

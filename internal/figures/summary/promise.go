@@ -16,4 +16,7 @@ type Promise struct {
 	// Further is for how many more epochs Otherwise is written, while the feeder stays silent.
 	// With any, the metrics that it has as Missing are missed through a restart of the agent too.
 	Further int
+	// IsHeartbeat has Otherwise written also if the next promise comes late, but before the close. It is for a
+	// feeder that does not number its writes, and so may have lost some without knowing.
+	IsHeartbeat bool
 }

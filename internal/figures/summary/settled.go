@@ -93,14 +93,17 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 		s.Metrics = slices.DeleteFunc(s.Metrics, func(m Metric) bool { return m.Kind.IsLate() }) // The own view has that growth at its time.
 		for j := range s.Metrics {
 			m := &s.Metrics[j]
-			chosen, live := sides[from[m.Key]].reportersOf(shard, m.Key), sides[1].reportersOf(shard, m.Key)
+			side, views := from[m.Key], [...]func(int64) reporters{sides[0].reportersOf(shard, m.Key), sides[1].reportersOf(shard, m.Key)}
 			m.senders.marks, m.dated = "", m.dated.settle(sides[0], counter, last)
 			w.lowest[m.Key] = m.countNodes(len(expected), func(i int) (reporters, int, bool) {
 				epoch := first + int64(i)
-				r := chosen(epoch)
+				r := views[side](epoch)
 				// A live answer has found the nodes that took the same sender's input.
-				if more := live(epoch).incomplete - r.incomplete; more > 0 {
+				if more := views[1](epoch).incomplete - r.incomplete; more > 0 {
 					r.incomplete, r.whole = r.incomplete+more, max(r.whole-more, 0)
+				}
+				if flagged := views[0](epoch).flagged; flagged > 0 { // A node that sat out is not whole as it is.
+					r.incomplete, r.whole = max(r.incomplete, 1), max(r.whole-max(flagged-attended(0, epoch).idle, 0), 0)
 				}
 				if m.senders.shared { // Own rows find them across a cut too, but not in which epochs.
 					r.incomplete, r.whole = max(r.incomplete, min(r.nodes, 2)), min(r.whole, max(r.nodes-2, 0))

@@ -108,6 +108,20 @@ func (n *Node) Write(now clock.Time, w *Write) (Outcome, error) {
 	return result, err
 }
 
+// HasNumber reports whether a write of this name would add nothing, since it was or may have been taken.
+func (n *Node) HasNumber(named own.Feeder) bool {
+	seen, err := n.book.Seen(named)
+	return seen.Taken || err != nil
+}
+
+// FlagRefused marks the metrics of a dated write that was refused, at its date. As in the open epoch, names that are not known may be slips.
+func (n *Node) FlagRefused(now clock.Time, at time.Duration, refused *summary.Batch) {
+	flags := &summary.Batch{Missing: n.book.KnownLate(refused.Refused, &n.roster), LostAny: refused.LostAny}
+	if !flags.IsBlank() {
+		_, _ = n.Write(now, &Write{Write: own.Write{Batches: []*summary.Batch{flags}}, At: at}) // No window has a date that is out of range.
+	}
+}
+
 // statedEpoch returns the epoch that a write says its readings are from, or zero. A retry may name a later epoch than its first try did.
 // So a named epoch is believed only of a feeder that makes promises, which flags whatever it sends late.
 func (n *Node) statedEpoch(w *Write) int64 {

@@ -178,6 +178,11 @@ func (b *Book) AdmitLate(w *Write, established *summary.Roster) error {
 	return b.lateNames.Admit(established, w.Batches)
 }
 
+// KnownLate returns those of some metrics that take no room under that ceiling.
+func (b *Book) KnownLate(keys []summary.Key, established *summary.Roster) []summary.Key {
+	return b.lateNames.Known(established, keys)
+}
+
 // Backlog reports whether late writes come faster than they are added up, and whether more must be turned away for now.
 func (b *Book) Backlog() (isLong, isFull bool) {
 	return b.backlog > slowBacklog, b.backlog > maxBacklog

@@ -12,8 +12,15 @@ func TestABodyThatBreaksOffBeforeItsMetricsIsALoss(t *testing.T) {
 		`{"counters":{"requests":-1}}`:                              false,
 		"":                                                          false,
 	} {
-		if b := refusal([]byte(body)); b.LostAny != lost {
+		if b, _ := refusal([]byte(body)); b.LostAny != lost {
 			t.Errorf("%s gives %+v", body, b)
 		}
+	}
+}
+
+func TestARefusedBodysDateIsFoundBehindItsFault(t *testing.T) {
+	b, at := refusal([]byte(`[{"counters":{"orders":-1}},{"at":"1970-01-02T00:00:00Z","counters":{"n":1}}]`))
+	if at.Hours() != 24 || len(b.Refused) != 2 || b.LostAny {
+		t.Errorf("got %+v at %v", b, at)
 	}
 }

@@ -45,7 +45,9 @@ func (s *Server) record(body []byte, firstTry, skipNewSeries bool) (pending agen
 	writes, err := decodeReadings(body, s.series, request.add)
 	if err == nil {
 		for _, b := range request.batches {
-			b.SkipNewSeries = skipNewSeries
+			if b.SkipNewSeries = skipNewSeries; b.Promise != nil {
+				b.Promise.IsHeartbeat = b.Promise.Within > 0 && writes.feeder.ID == ""
+			}
 		}
 		pending, err = s.agent.Write(node.Write{Write: own.Write{Batches: request.batches, Feeder: writes.feeder}, Epoch: writes.epoch, At: writes.at, FirstTry: firstTry})
 	}
@@ -67,8 +69,10 @@ func (s *Server) record(body []byte, firstTry, skipNewSeries bool) (pending agen
 		s.agent.Drop("http_stopping", 1)
 		refused.StatusCode = http.StatusServiceUnavailable
 	default:
-		if !errors.Is(err, summary.ErrLimit) || writes.at != 0 { // The node has flagged that.
-			_, _ = s.agent.Record(writes.epoch, refusal(body)) // fails only if the epoch takes no writes
+		if flags, at := refusal(body); at != 0 {
+			s.agent.FlagRefused(at, flags)
+		} else if !errors.Is(err, summary.ErrLimit) { // The node has flagged that.
+			_, _ = s.agent.Record(writes.epoch, flags) // fails only if the epoch takes no writes
 		}
 		if full, ok := errors.AsType[*summary.RefusedError](err); ok && full.MayPass {
 			refused.StatusCode = http.StatusServiceUnavailable

@@ -7,10 +7,12 @@ import (
 
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/settle"
 )
 
-// maxMarkBytes is about the most that a body's marks take. The oldest go first. e10c37fd keeps only leastMarkBytes.
-const maxMarkBytes, leastMarkBytes = 256 << 10, 64 << 10
+// maxMarkBytes is about the most that a body's marks take: nearly all that a row has beside its figures, which is
+// room for the longest position of every feeder. The oldest go first. e10c37fd keeps only leastMarkBytes.
+const maxMarkBytes, leastMarkBytes = settle.MaxBody - summary.MaxPeriodSize - 64<<10, 64 << 10
 
 // Mark is what a process knew of one of its feeders at the end of an epoch. It is for the node's later processes, which may lack
 // that one's log. Only a process's own rows have marks, and of each feeder only the latest.
