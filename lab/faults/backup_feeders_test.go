@@ -12,7 +12,7 @@ import (
 	"peerstat/lab/sim"
 )
 
-// backups are six nodes, each with a feeder that notes its position, and a spare machine for each one's copy.
+// backups are nodes, each with a feeder that notes its position, and a spare machine for each one's copy.
 type backups struct {
 	*fleet
 	stores  []int
@@ -20,9 +20,9 @@ type backups struct {
 	numbers map[int]uint64
 }
 
-func withBackups(t *testing.T) *backups {
-	s, b := inRegions(t, ordinary, 2, 2, 2), &backups{numbers: map[int]uint64{}}
-	for m := range 6 {
+func withBackups(t *testing.T, perRegion int) *backups {
+	s, b := inRegions(t, ordinary, perRegion, perRegion, perRegion), &backups{numbers: map[int]uint64{}}
+	for m := range 3 * perRegion {
 		b.stores = append(b.stores, s.AddSpare(m, s.Nodes[m].Region))
 	}
 	b.fleet = startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: func(_ int, cfg *node.Config) { cfg.SavedCopy = b.isCopy }})
@@ -58,12 +58,12 @@ func (b *backups) latestOn(m int) (latest own.Feeder, sure bool) {
 	return latest, sure
 }
 
-// restoreAll starts the copies one at a time, and has an operator vouch for them. No feeder may be answered before that.
-func (b *backups) restoreAll(after time.Duration) {
+// restoreAll starts the copies so many seconds apart, and has an operator vouch for them. No feeder may be answered before that.
+func (b *backups) restoreAll(after time.Duration, seconds int) {
 	b.until(b.Now() + after)
 	for _, m := range b.all {
 		b.restore(m)
-		for range 12 {
+		for range seconds {
 			b.until(b.Now() + time.Second)
 			for started := range m + 1 {
 				if latest, sure := b.latestOn(started); sure {
@@ -94,11 +94,12 @@ var agesOfBackups = map[string]time.Duration{"at once": 5 * time.Second, "after 
 
 // Only the last copy has the later writes of the others, and it is no replica of most of them.
 func TestACopyGivesNoPositionFromWhichItsOriginalReadOn(t *testing.T) {
+	testtool.Long(t)
 	each(t, agesOfBackups, func(t *testing.T, age time.Duration) {
-		b := withBackups(t)
+		b := withBackups(t, 6)
 		b.feed("old")
 		for _, m := range b.all {
-			if m == 5 {
+			if m == len(b.all)-1 {
 				b.feed("new")
 				b.until(b.Now() + time.Minute)
 			}
@@ -110,8 +111,8 @@ func TestACopyGivesNoPositionFromWhichItsOriginalReadOn(t *testing.T) {
 		for _, m := range b.all {
 			b.CutPower(m)
 		}
-		b.restoreAll(age)
-		for m := range 5 {
+		b.restoreAll(age, 4)
+		for m := range len(b.all) - 1 {
 			b.wantPosition(m, "")
 			if !b.writeNamed(m, own.Feeder{ID: "f", Sequence: 1}).Duplicate {
 				t.Errorf("#%d takes a number again", m)
@@ -120,9 +121,9 @@ func TestACopyGivesNoPositionFromWhichItsOriginalReadOn(t *testing.T) {
 	})
 }
 
-func TestCopiesOfAFleetThatHadStoppedGiveTheirPositions(t *testing.T) {
+func TestCopiesOfAFleetThatStopsAndStartsTogetherGiveTheirPositions(t *testing.T) {
 	each(t, agesOfBackups, func(t *testing.T, age time.Duration) {
-		b := withBackups(t)
+		b := withBackups(t, 2)
 		b.feed("here")
 		for _, m := range b.all {
 			b.Stop(m)
@@ -131,7 +132,7 @@ func TestCopiesOfAFleetThatHadStoppedGiveTheirPositions(t *testing.T) {
 		for _, m := range b.all {
 			b.copyDisk(m)
 		}
-		b.restoreAll(age)
+		b.restoreAll(age, 0)
 		for _, m := range b.all {
 			b.wantPosition(m, "here")
 		}
@@ -140,7 +141,7 @@ func TestCopiesOfAFleetThatHadStoppedGiveTheirPositions(t *testing.T) {
 
 func TestACopyThatIsStartedInsideACutWaitsForItsFleet(t *testing.T) {
 	each(t, map[string]string{"the original ran on": "", "the folder was only moved": "old"}, func(t *testing.T, want string) {
-		b := withBackups(t)
+		b := withBackups(t, 2)
 		b.feed("old")
 		b.stop(5)
 		if b.copyDisk(5); want == "" {

@@ -1,6 +1,8 @@
 package own
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -12,10 +14,8 @@ import (
 // So its check (behind.go) begins only once it is among most of a fleet that is sure of its members. Until then it gives out no position or number.
 //
 // If an operator has said that the copies are the whole fleet, they may be of different times, and all the node's replicas may be older
-// than some sum that has its later writes. So it waits for every node that is expected, and gives no position if the fleet ran on after its log.
-
-// quickRestore is within how long of a log's end the restored nodes' own epochs may lie beside it in the history.
-const quickRestore = 3 * time.Minute
+// than some sum that has its later writes. So it waits for every node that is expected, and gives no position if any was counted between its log's end and its start.
+// The node that was copied last delivers its own last rows, so the history shows that whichever copies its replicas are.
 
 // restore is a copy's wait for its fleet.
 type restore struct {
@@ -48,11 +48,11 @@ func (b *Book) stepRestore(read func(settle.Query, func([]settle.Row, error))) t
 	case !was.IsVouched: // Replicas that have run on know all that the original did.
 		r.isOutlived = false
 	case r.dueAt == 0:
-		r.dueAt = now + settle.ReturnsIn
+		r.dueAt = now + risesIn
 		return r.dueAt
 	case now < r.dueAt:
 		return r.dueAt
-	case !r.isOutlived && c.logEnd > 0 && c.firstEpoch > c.logEnd+b.epochsIn(quickRestore):
+	case !r.isOutlived && c.logEnd > 0 && c.firstEpoch >= c.logEnd+unsavedEpochs:
 		b.askHistory(read)
 		return max(r.dueAt, now+askGap)
 	}
@@ -60,24 +60,42 @@ func (b *Book) stepRestore(read func(settle.Query, func([]settle.Row, error))) t
 	return now
 }
 
-// askHistory finds out whether any node was counted just after the log's end. The roster forgets that too soon.
+// askHistory finds out whether any node was counted between the log's end and this process's start. The roster may have missed or forgotten that.
+// The periods at both ends are read apart, since they also have epochs outside that time.
 func (b *Book) askHistory(read func(settle.Query, func([]settle.Row, error))) {
-	r, after := &b.check.restore, b.check.logEnd+unsavedEpochs
-	span := settle.MinuteOf(b.host.Epochs, after)
-	if b.host.Now.Wall-b.host.Epochs.Open(after) > time.Hour { // Replicas may have only its hour.
-		span = span.In(settle.Hour)
+	r, epochs, from, to := &b.check.restore, b.host.Epochs, b.check.logEnd+unsavedEpochs, b.check.firstEpoch
+	periodOf := func(epoch int64) settle.Period {
+		if b.host.Now.Wall-epochs.Open(epoch) > settle.MinutesFor-time.Hour { // Replicas may have only its hour.
+			return settle.MinuteOf(epochs, epoch).In(settle.Hour)
+		}
+		return settle.MinuteOf(epochs, epoch)
 	}
+	first, last := periodOf(from), periodOf(to)
+	bounds := slices.Compact([]int64{first.Start, first.End(), max(first.End(), last.Start), max(first.End(), last.End())})
 	r.reading = true
-	read(settle.Query{Shard: settle.TopShard(0), From: span.Start, To: span.End(), Metrics: []string{"-"}}, func(rows []settle.Row, err error) {
-		if r.reading, r.dueAt = false, b.host.Now.Mono+askGap; err != nil {
-			return
-		}
-		for _, row := range rows {
-			figures, err := body.Decode(row.Body)
-			r.isOutlived = r.isOutlived || err != nil || figures.RanUntil(b.host.Epochs) >= after
-		}
-		b.endRestore()
-	})
+	var ask func(bounds []int64)
+	ask = func(bounds []int64) {
+		read(settle.Query{Shard: settle.TopShard(0), From: bounds[0], To: bounds[1], Metrics: []string{"-"}}, func(rows []settle.Row, err error) {
+			opens, closes := epochs.OfMinutes(bounds[0]/60, (bounds[1]-bounds[0])/60)
+			r.isOutlived = r.isOutlived || err != nil && !errors.Is(err, settle.ErrUnreached) || slices.ContainsFunc(rows, func(row settle.Row) bool {
+				figures, err := body.Read(row, opens, closes)
+				if err != nil {
+					return true
+				}
+				c, _ := figures.Census()
+				return int64(c.Epochs-c.Missing) > max(from-opens-int64(c.Lead), 0)+max(closes-to, 0)
+			})
+			switch {
+			case r.isOutlived || err == nil && len(bounds) == 2:
+				b.endRestore()
+			case err == nil:
+				ask(bounds[1:])
+			default:
+				r.reading, r.dueAt = false, b.host.Now.Mono+askGap
+			}
+		})
+	}
+	ask(bounds)
 }
 
 func (b *Book) endRestore() {
