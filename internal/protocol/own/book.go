@@ -407,6 +407,7 @@ func (b *Book) owe(r settle.Row) {
 
 // Taken notes that a peer has a row with some weight, or that no peer ever will need to.
 func (b *Book) Taken(key settle.Key, weight uint64) {
+	b.feeders.changed = b.feeders.changed || b.feeders.unsent[key] != nil // The table must not list a row that has left the log.
 	b.feeders.unsent.taken(key, weight)
 	if held, ok := b.untaken[key]; ok && weight >= held && !b.withheld.keys[key] {
 		delete(b.untaken, key)

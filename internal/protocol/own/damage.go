@@ -5,7 +5,6 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
-	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/protocol/settle/body"
@@ -42,6 +41,22 @@ func newSurvivors() survivors {
 type loggedWrites struct {
 	feeder
 	top uint64
+	// all has its numbers in order. The table of those that are shown has no room for every feeder.
+	all feeder
+}
+
+// hasEntries reports whether the log has an entry for each of a run of writes.
+func (s *survivors) hasEntries(id string, numbers run) bool {
+	return s.logged[id] != nil && s.logged[id].all.hasAll(numbers)
+}
+
+// mayHave reports whether a checkpoint or a snapshot in the log may have a run of writes. Of some unread rows nothing is known.
+func (s *survivors) mayHave(u unsent, unread []settle.Key) bool {
+	isRow := func(key settle.Key) bool { return key.Boot == u.boot && key.Start == u.start }
+	if at := slices.IndexFunc(s.closed, func(r settle.Row) bool { return isRow(r.Key) }); at >= 0 {
+		return s.covered[streamOf(s.closed[at].Key)] >= u.entry
+	}
+	return !u.namesRow() || slices.ContainsFunc(unread, isRow)
 }
 
 // take notes an entry. Another row may have the numbers on both sides of it.
@@ -87,14 +102,23 @@ func (b *Book) mayListLostWrites(epoch int64, in settle.Key) bool {
 // recallFeeders brings the table up to date. A feeder whose last write is missing is known only as far as the rows show it,
 // and the replicas are asked as on an empty disk.
 func (b *Book) recallFeeders(found *survivors, epochs clock.Epochs) {
-	t := &b.feeders
+	t, hasTable := &b.feeders, b.feeders.byID != nil
 	for _, id := range found.ids {
-		found.shown.recall(id, &found.logged[id].feeder)
+		l := found.logged[id]
+		found.shown.recall(id, &l.feeder)
+		l.all.absorb(&l.feeder)
 	}
 	for _, id := range t.ids() {
 		if f := t.byID[id]; !found.shown.of(id).has(f.highest()) && b.hasLost(f.entry, found.covered, epochs) {
 			delete(t.byID, id)
 			t.sound = false
+		}
+	}
+	for _, key := range t.unsent.keys() { // An entry may have missed a full disk that later took the table.
+		for _, w := range t.unsent[key] {
+			if w.namesRow() && !found.hasEntries(w.feeder, w.run) {
+				b.hasLost(entryRef{streamOf(key), w.entry}, found.covered, epochs)
+			}
 		}
 	}
 	if b.check.covered[t.lastBatchCheckpoint.stream] < t.lastBatchCheckpoint.number {
@@ -104,13 +128,15 @@ func (b *Book) recallFeeders(found *survivors, epochs clock.Epochs) {
 		t.lastBatchCheckpoint = entryRef{} // lostWrites stands for it.
 	}
 	if b.damaged != nil || !t.sound {
-		b.recallMarks(found)
+		b.recallMarks(found, hasTable)
 	}
 	t.adopt(register{found.shown.lostIn, found.shown.retirees()})
 	for _, id := range found.shown.ids() {
 		t.recall(id, found.shown.byID[id])
 	}
-	b.forgetLostWrites(&found.shown)
+	if b.forgetLostWrites(&found.shown); b.damaged != nil && !t.isAnothers {
+		t.shown = found.shown.byID
+	}
 	for _, f := range t.byID {
 		f.trim()
 	}
@@ -132,18 +158,24 @@ func (b *Book) hasLost(write entryRef, covered map[string]uint64, epochs clock.E
 // LostWrites reports whether damage may have taken writes that any checkpoint of an earlier process says were taken.
 func (b *Book) LostWrites() bool { return b.feeders.lostWrites }
 
-func (b *Book) recallMarks(found *survivors) {
+func (b *Book) recallMarks(found *survivors, hasTable bool) {
 	for _, row := range found.closed {
 		figures, err := body.Decode(row.Body)
 		if err != nil {
 			continue
 		}
 		for _, m := range figures.Marks() {
-			r, into := wire.NewReader(m.State), &found.shown
+			into := &found.shown
 			if b.mayListLostWrites(m.Epoch, row.Key) {
 				into = &b.feeders
 			}
-			if f := readFeeder(r, m.Epoch); isFeeders(m) && r.Err() == nil && f.runs != nil {
+			// A mark lists the numbers of other rows too, which a full disk may have kept out of the log. Only the table can tell
+			// those from rows that peers have taken since. Without it the replicas are asked, as on an empty disk.
+			f, others, isMark := readMark(m)
+			lacking := slices.DeleteFunc(others, func(u unsent) bool {
+				return hasTable || found.hasEntries(m.Feeder, u.run) || found.mayHave(u, b.unread)
+			})
+			if f.remove(lacking); isMark && f.runs != nil {
 				into.recall(m.Feeder, &f)
 			}
 		}

@@ -61,6 +61,8 @@ type feeders struct {
 	// isInPlace is set if the log was written on this machine, and hasStopped if its last process, of any name, stopped cleanly.
 	isInPlace, hasStopped bool
 	byID                  map[string]*feeder
+	// shown has the numbers whose writes a damaged log still had at the start. Those count, though later ones are forgotten.
+	shown map[string]*feeder
 	// retired are the feeders that were dropped from byID to make room, by the hashes of their ids.
 	// A feeder that is in neither may have had writes taken up to the epoch lostIn.
 	retired map[uint64]retiree
@@ -161,6 +163,10 @@ func (f *feeder) has(sequence uint64) bool {
 	return slices.ContainsFunc(f.runs, func(r run) bool { return r.has(sequence) })
 }
 
+func (f *feeder) hasAll(numbers run) bool {
+	return slices.ContainsFunc(f.runs, func(r run) bool { return r.has(numbers.first) && r.has(numbers.last) })
+}
+
 func (f *feeder) add(more run) {
 	if more.first = max(more.first, f.forgotten+1); more.first > more.last {
 		return
@@ -220,6 +226,9 @@ func (b *Book) Seen(named Feeder) (Seen, error) {
 	case f.runs == nil:
 		return Seen{Doubted: named.Sequence > 1 || b.check.asked && !b.check.answered}, nil
 	case named.Sequence <= f.forgotten:
+		if shown := b.feeders.shown[named.ID]; shown != nil && named.Sequence > shown.forgotten && shown.has(named.Sequence) {
+			return Seen{Taken: true, Ticket: b.log.Barrier(), Epoch: f.epoch}, nil
+		}
 		return Seen{}, &ForgottenError{named, f.highest()}
 	case f.has(named.Sequence) && named.Sequence <= f.unlogged:
 		return Seen{Taken: true, Ticket: wal.Ended(wal.ErrSlow), Epoch: f.epoch}, nil

@@ -46,6 +46,8 @@ type host struct {
 	isDamaged bool
 	// unreadable, if not empty, ends the names of the files that cannot be read.
 	unreadable string
+	// refusesAppends is set while the disk has room only to replace files.
+	refusesAppends bool
 	// second, if not nil, has another log that the next process absorbs.
 	second *disktest.Disk
 	// The next process has this region, name, seat and machine.

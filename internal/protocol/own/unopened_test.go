@@ -28,6 +28,13 @@ func (d faultyDir) Read(name string) ([]byte, error) {
 	return d.Dir.Read(name)
 }
 
+func (d faultyDir) Append(name string, data []byte) error {
+	if d.host.refusesAppends {
+		return errFull
+	}
+	return d.Dir.Append(name, data)
+}
+
 // covers reports whether the replicas' rows say that the node owes nothing for an epoch.
 func (h *host) covers(epoch int64) bool {
 	for _, r := range h.kept {

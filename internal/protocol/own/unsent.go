@@ -266,7 +266,7 @@ func (b *Book) lacking(m body.Mark) []unsent {
 	_, all, _ := readMark(m)
 	f := b.feeders.find(m.Feeder)
 	all = slices.DeleteFunc(all, func(u unsent) bool {
-		return b.hasArrived(u) || slices.ContainsFunc(f.runs, func(r run) bool { return r.has(u.first) && r.has(u.last) })
+		return b.hasArrived(u) || f.hasAll(u.run)
 	})
 	for i, u := range all {
 		if u.isUndated() && b.isHiddenInHour(u) {
