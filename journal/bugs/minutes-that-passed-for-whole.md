@@ -35,7 +35,7 @@ A window of the last eight days that has time which the replica has dropped whol
 
 **Left.** A window on whole hours inside a day of over eight days ago whose hours have been evicted is `final`, with `missing_epochs`. Only the process that dropped some time whole knows of that.
 
-**Tests.** `faults.TestAWindowOfEvictedMinutesIsExactOrRefused` and `faults.TestADayWhoseHoursAreEvictedIsNotCut`.
+**Tests.** `faults/window_evicted_test.go`, and `settle.TestADayWhoseFirstHoursWereDroppedIsOwed`.
 
 **Cost.** A read loads the heads of an hour's minutes once more if it has a part of that hour, the hour outweighs them, and the read has calendar bounds or the hour has dated writes.
 Choosing the rows among the 4,200 of a full shard took 2.1 to 3.0 ms against 1.7 to 2.4, in two runs each.

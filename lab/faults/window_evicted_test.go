@@ -11,6 +11,7 @@ import (
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/past"
 	"peerstat/internal/protocol/settle"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -116,6 +117,7 @@ func TestAWindowOfEvictedMinutesIsExactOrRefused(t *testing.T) {
 }
 
 func TestADayWhoseHoursAreEvictedIsNotCut(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
 	s := openImporters(t, 10*time.Second)
 	day := s.ago(3, 24*time.Hour)
@@ -153,5 +155,21 @@ func TestADatedWriteIsInTheWindowsOfItsDateAtAnyEpochLength(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestADatedWriteDoesNotMakeEvictedMinutesPassForKept(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	s := openImporters(t, time.Minute)
+	hour := s.ago(-2, time.Hour)
+	s.until(hour + 2*time.Hour - s.Open(s.Base()))
+	s.evict(func(k settle.Key) bool {
+		return k.Span <= settle.Minute && time.Duration(k.Start)*time.Second < hour+12*time.Minute
+	})
+	s.record(0, "orders", hour+time.Minute, 1)
+	s.until(s.Now() + 3*time.Minute)
+	if r, _, _ := s.read(hour+10*time.Minute, hour+time.Hour, node.Ask{Cuts: true}); !errors.Is(r.err, past.ErrCut) {
+		t.Errorf("a window that starts in them has %v", r)
 	}
 }

@@ -74,9 +74,9 @@ func (q Query) hasEpochs(s stretch) bool {
 
 // kept is what a read knows of a shard's minutes.
 type kept struct {
-	// minutes has those of each hour. The history's hour has all the fleet's, as well as the fleet's hours have those of their bookings.
+	// minutes has those of each hour. The fleet's are listed under their booking's hour, and under the history's.
 	minutes map[Key][]Row
-	// oldest has the start of each stream's first minute.
+	// oldest has the start of each stream's first minute that is not a booking's, since those may come after an eviction.
 	oldest map[Source]int64
 	// amountsOf loads a row's.
 	amountsOf func(Row) Amounts
@@ -88,7 +88,7 @@ func (q Query) keptOf(index []entry, stands map[Key]bool, amountsOf func(Row) Am
 		if e.Span != Minute {
 			continue
 		}
-		if stream := q.stream(e.Key, Hour).Source; k.oldest[stream] == 0 {
+		if stream := q.stream(e.Key, Hour).Source; k.oldest[stream] == 0 && e.Booked == 0 {
 			k.oldest[stream] = e.Start
 		}
 		if hour := e.In(Hour); q.From < hour.End() && hour.Start < q.To && !stands[q.stream(e.Key, Hour)] {
