@@ -20,6 +20,7 @@ import (
 // datagrams wait in a queue that more would only lengthen.
 //
 // Settlement spends none of these. It has one rate limit for rows and one for reads, which shrink in trouble.
+// Its replies to a stopping peer may also spend the budget for hand-overs.
 //
 // A message that fits into a waiting datagram is free. So are the symbols of a long message that
 // its peer is taking, since acknowledgements open their window.
@@ -144,7 +145,7 @@ const Envelope = 80
 // afford pays for a message of some size, and reports whether it could. The link's budget is nil if it is on none.
 func (e *Endpoint) afford(to Peer, kind Kind, size int, link *Budget) bool {
 	if kind.Settles() {
-		return e.waiting(to, Addr{}, size) != nil || e.affordSettling(kind)
+		return e.waiting(to, Addr{}, size) != nil || e.affordSettling(kind) || e.affordFavoured(to, kind)
 	}
 	if kind == KindSearch && link == nil {
 		e.rateLimiter.searchedAt = e.now.Mono
@@ -259,11 +260,12 @@ func (e *Endpoint) settlingAt(kind Kind) time.Duration {
 	}
 }
 
-// affordFavoured pays for a hand-over, or a call that asks for one. In a mass stop the tries of peers that have gone use up all else.
+// affordFavoured pays for a hand-over, a call that asks for one, or the reply that a stopping peer's rows are saved.
+// In a mass stop the tries of peers that have gone use up all else.
 func (e *Endpoint) affordFavoured(to Peer, kind Kind) bool {
 	a, now := &e.rateLimiter, e.now.Mono
 	until, _ := a.favoured.get(to)
-	return (kind == KindHandOver || kind == KindCheck) && now < until && a.handOvers.take(handOverRate, now)
+	return (kind == KindHandOver || kind == KindCheck || kind == KindKept) && now < until && a.handOvers.take(handOverRate, now)
 }
 
 // Favour names a peer that may take this node's readings as it stops, or have some to give, until a monotonic time.

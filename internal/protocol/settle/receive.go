@@ -107,7 +107,9 @@ func (s *Service) replyOnceSaved(to link.Peer, id uint16, sh *shard, q *request,
 			a.flags |= unsaved
 		}
 		reply := a.append(s.replyHeadAs(id, s.canKeep() || q.flags&lastResort != 0 && !s.stopping))
-		s.Link.Deliver(to, link.KindKept, reply, link.Eager, s.Now.Mono+silence/2)
+		until := s.Now.Mono + silence/2
+		s.Link.Favour(to, until)
+		s.Link.Deliver(to, link.KindKept, reply, link.Eager, until)
 	}
 	if keys := s.unsaved(sh); len(keys) > 0 && !s.stopping {
 		s.save(keys, deliver)

@@ -11,6 +11,7 @@ import (
 
 const (
 	// A request takes rows until it has requestBytes, and a round of requests until they have roundBytes.
+	// A stopping node's request may have a whole round's, since the next for that shard waits for the peer's disk.
 	requestBytes, roundBytes = 64 << 10, 256 << 10
 	// Rounds are paced until the node stops. None begins while maxFlying bytes await replies.
 	maxFlying = 1 << 20
@@ -119,6 +120,9 @@ func load(store Store, round []outgoing) (loaded int, missed misses) {
 	for total := 0; loaded < len(round) && total < roundBytes; loaded++ {
 		q := round[loaded].request
 		planned, bytes, limit := q.rows, 0, requestBytes
+		if q.flags&stops != 0 {
+			limit = roundBytes
+		}
 		q.rows = nil
 		for i, want := range planned {
 			if i == q.needed {
