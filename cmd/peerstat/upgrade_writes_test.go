@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -161,18 +160,7 @@ func TestNoWriteIsLostOrDoubledByAnUpgrade(t *testing.T) {
 					t.Errorf("node %d gives the retry of an old agent's write the receipt %+v (%v)", i, receipt, err)
 				}
 			}
-
-			end := nextMinute()
-			time.Sleep(time.Until(end))
-			for i := range f.nodes {
-				testtool.Within(t, 3*time.Minute, func() (bool, string) {
-					a, got, want, err := f.window(i, began, end)
-					if a.Final && got != want {
-						t.Fatalf("node %d has a final window with %d writes of %d: %+v", i, got, want, a.Counters)
-					}
-					return a.Final, fmt.Sprintf("%d of %d, %+v, %v", got, want, a.Window, err)
-				})
-			}
+			f.awaitExactWindows(began)
 		})
 	}
 }
