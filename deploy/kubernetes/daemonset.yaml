@@ -88,7 +88,7 @@ spec:
             httpGet: {path: /healthz, port: http}
             timeoutSeconds: 5
             failureThreshold: 6
-          # A rollout stops at an agent that is not counted, unless its peers only have yet to get its epoch or release.
+          # A rollout stops at an agent that is not counted, unless its peers only have yet to get its datagram format.
           readinessProbe:
             httpGet: {path: "/readyz?for=rollout", port: http}
             periodSeconds: 5

@@ -67,7 +67,7 @@ logs to follow, the log level, the lists of token and rule files, and where aler
 A bad file leaves the old one in force.
 
 At SIGTERM the agent hands its data to peers that stay, and exits, as a rule
-within 3 s and always within 30 s. The fleet expects it back for six epochs.
+within 3 s and always within 30 s. Answers expect it back for five more epochs.
 
 Every flag can also be set in the environment: --key-file as PEERSTAT_KEY_FILE.`,
 		Example: `  peerstat keygen key
@@ -109,9 +109,9 @@ func (o *agentOptions) declare(f *pflag.FlagSet) {
 	f.StringVar(&o.agent.Advertise, "advertise", "", "`address` at which peers reach this node (default: one of this machine's at which they are seen to)")
 	f.StringVar(&o.agent.DataDir, "data-dir", "", "`directory` that remembers the fleet across restarts; \"\" for none (default: one under ~/.local/state/peerstat)")
 	f.BoolVar(&o.agent.Ephemeral, "ephemeral", false, "the data directory is deleted after a stop, as a pod's emptyDir is, so a stop must find a peer for its data, and windows do not wait for this node to come back")
-	f.StringSliceVar(&o.agent.NeverFold, "never-fold", nil, "`metrics` that keep every series exact, and refuse new series once they are full, the same on every node")
+	f.StringSliceVar(&o.agent.NeverFold, "never-fold", nil, "`metrics` that refuse new series once they are full, in place of merging them, the same on every node")
 	o.agent.MaxHistory = agent.DefaultMaxHistory
-	f.Var((*diskSize)(&o.agent.MaxHistory), "max-history", "most `size` on disk for this node's share of the 35 days of history; past it old minutes go first, and whole hours stay")
+	f.Var((*diskSize)(&o.agent.MaxHistory), "max-history", "most `size` on disk for this node's share of the 35 days of history; past it old minutes go first, and then old hours")
 	f.DurationVar(&o.agent.Epoch, "epoch", 10*time.Second, "length of an epoch, 1s to 1h, the same on every node")
 	f.StringVar(&o.agent.Network, "network", "default", "`name` that keeps apart networks which share a key")
 	// --expect keeps a part that has lost all memory of the fleet from saying converged; no other gain was measured. It is off because a

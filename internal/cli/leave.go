@@ -18,7 +18,8 @@ func leaveCommand() *cobra.Command {
 and the fleet stops expecting it. The agent first hands over its share of the history,
 however long that takes, and exits with status 6 if no peer saves it.
 
-SIGTERM does the same six epochs later, unless the node is back by then.`,
+After SIGTERM the fleet expects the node back: answers for five more epochs,
+and windows until --forget-after.`,
 		Args: cobra.NoArgs,
 	}
 	return withOrder(cmd, (*client.Client).Leave)
