@@ -16,7 +16,7 @@ Six controllers were compared in a model with exact sums, request by request. Th
 | The same cap on every node | 2.6 when traffic moved. |
 | **Drop, with debt and remembered demand** | A sudden fivefold rise gets 1.9, against 1.3 for the two above. Thirtyfold bursts over a trickle reach 5 in single minutes. |
 
-The last one is in `limit/control.go`. The model had no gossip, and three things changed once it did.
+The last one is in `limit/control.go`, and has since learnt to [allow for clients that react](clients-that-react-to-denials.md). The model had no gossip, and three things changed once it did.
 
 - **A root does not always hear whom its answer counts.** At a heal the answer is whole, but one side's counts have gone to that side's root. Demand looked low, and 5,000 nodes had a minute of 1.36. Twelve and 300 nodes never passed 1.1.
   The root now scales demand by the share of the usual reports that it has, and takes the rest to have admitted their share.

@@ -177,14 +177,14 @@ func TestEnvoysCallsAreDecided(t *testing.T) {
 	config := `limits: [{name: api, quota: 5, per: day, tz: ` + testtool.MiddayZone() + `}, {name: blocked, rate: 0}]`
 	p := newNetwork(t, 1, "--config", writeFile(t, config)).settle().nodes[0]
 	for message, want := range map[string]string{
-		envoyOne: envoyOK, envoyThree: envoyOver, envoyUnknown: `3 no such limit: "apy"`, "": "3 the request has no descriptor",
-		envoyOne[:10]: "3 the message is no RateLimitRequest", strings.Repeat(envoyOne, 1000): "3 the message may have",
+		envoyOne: envoyOK, envoyThree: envoyOver, envoyUnknown: envoyOK + envoyOK[2:], "": envoyOK[:2],
+		envoyOne[:10]: envoyOver[:2], strings.Repeat(envoyOne, 1000): envoyOver[:2], strings.Repeat(envoyOne, 30_000): envoyOver[:2],
 	} {
 		if got := callEnvoy(t, p.url, "", message); !strings.HasPrefix(got, want) {
 			t.Errorf("%.60q gives %q, want %q", message, got, want)
 		}
 	}
-	for key, left := range map[string]string{"acme": "4", "acme|/v1": "2", "peek": "5"} {
+	for key, left := range map[string]string{"acme": "3", "acme|/v1": "5", "peek": "5"} {
 		rest, _ := p.do("GET", "/v1/allow?limit=api&key="+url.QueryEscape(key)+"&cost="+left, "")
 		if more, _ := p.do("GET", "/v1/allow?limit=api&key="+url.QueryEscape(key), ""); rest != 204 || more != 429 {
 			t.Errorf("%s does not have just %s left: %d, and then %d", key, left, rest, more)

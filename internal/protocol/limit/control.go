@@ -54,8 +54,10 @@ type entry struct {
 
 	// balance is a rate's token bucket for the whole fleet. A negative one is a debt.
 	balance float64
-	// remembered is the demand that the next epoch may have, and pass the share of it to admit.
-	remembered, pass float64
+	// peak is the highest demand since the key was throttled, which it would have with no denials. pressure is what it would have with only denials.
+	peak, pressure float64
+	// pass is the share of requests to admit.
+	pass float64
 
 	// estimate is what a quota's key has used, if the nodes that are out of reach have gone on as usual.
 	estimate float64
@@ -138,6 +140,7 @@ func nextList(last *list, sums map[Subject]*count, reports int, side Side, epoch
 }
 
 // urgency orders the entries of a list that overflows: throttled ones by how far over they are, and then the rest.
+// That halves with each epoch in which a key is not over, so silent keys soon give way.
 func (e *entry) urgency(epoch time.Duration) float64 {
 	switch {
 	case e.throttled == 0:
@@ -145,16 +148,19 @@ func (e *entry) urgency(epoch time.Duration) float64 {
 	case e.isQuota():
 		return 1
 	}
-	return e.remembered / (e.amount * epoch.Seconds())
+	return math.Ldexp(e.peak/(e.amount*epoch.Seconds()), int(e.throttled)-throttledEpochs)
 }
 
 func (r round) step(e *entry, c count) {
-	isNew := e.listed == 0
+	isNew, before := e.listed == 0, e.admitted
 	e.amount, e.demand, e.admitted = cmp.Or(c.amount, e.amount), c.admitted+c.denied, c.admitted
 	e.listed, e.throttled = max(e.listed, 1)-1, max(e.throttled, 1)-1
 	switch {
 	case isNew: // The nodes begin their averages once they have the entry.
 	case !r.Partial:
+		if e.unseen > 0 { // What the other side has carried over the heal came out of its own share.
+			c.carried = 0
+		}
 		e.usual, e.unseen = averaged(e.usual, c.admitted+e.usual*(1-r.heard)), 0
 	case r.recount:
 		e.unseen = max(e.usual-c.usual, 0)
@@ -162,18 +168,21 @@ func (r round) step(e *entry, c count) {
 	if e.isQuota() {
 		r.stepQuota(e, c)
 	} else {
-		r.stepRate(e, c, isNew)
+		r.stepRate(e, c, before, isNew)
 	}
 	e.listed = max(e.listed, e.throttled)
 }
 
 func averaged(usual, admitted float64) float64 { return usual + (admitted-usual)/usualEpochs }
 
-func (r round) stepRate(e *entry, c count, isNew bool) {
+// stepRate is also given the admissions of the epoch before.
+func (r round) stepRate(e *entry, c count, before float64, isNew bool) {
 	refill, burst := e.amount*r.epoch.Seconds(), burstOf(e.amount, r.epoch)
+	if e.throttled == 0 {
+		e.peak, e.pressure, e.pass = 0, 0, 0
+	}
 	if r.Partial {
-		// A side may use what the others usually leave, and at least its share by nodes.
-		share := max(1-e.unseen/refill, float64(r.Counted)/float64(max(r.Expected, r.Counted, 1)))
+		share := r.shareOf(e, refill)
 		refill, burst = refill*share, max(burst*share, 1)
 	}
 	if isNew {
@@ -182,23 +191,57 @@ func (r round) stepRate(e *entry, c count, isNew bool) {
 	if e.demand >= near*refill || r.Partial && e.unseen >= refill*trickle {
 		e.listed = listedEpochs
 	}
-	if e.throttled == 0 {
-		e.remembered = 0
-	}
 	if e.demand > refill+e.balance && e.demand > 0 {
 		e.throttled = throttledEpochs
 	}
 	e.balance = min(max(e.balance+refill*r.elapsed-c.admitted-c.carried, -maxDebt*refill), burst)
 	if e.throttled == 0 {
-		e.pass = 0
 		return
 	}
-	if c.denied > 0 || e.remembered == 0 { // An epoch with no denial may be the gap between two pulses.
-		e.remembered = max(e.demand/r.heard, e.remembered*(1-r.heard/2))
+	admitted, denied := c.admitted/r.heard, c.denied/r.heard
+	e.peak = max(e.peak, e.pressure, admitted+denied)
+	switch {
+	case e.pressure == 0 || admitted > surge*max(refill, burst): // A new flood is taken to ignore denials.
+		e.pressure = max(e.pressure, admitted+denied)
+	case denied > 0: // An epoch with no denial may be the gap between two pulses.
+		// Near the peak few denials say little, so the pressure rises no faster than the admissions call for.
+		seen := min(denied*e.peak/max(e.peak-admitted, denied), steepest*max(e.pressure*admitted/refill, e.pressure, denied))
+		easing := slowEasing
+		if e.balance == burst {
+			easing = fastEasing
+		} else if (admitted > refill) != (before > refill) && seen < min(e.peak/2, 2*e.pressure) { // Clients that back off overshoot, both ways.
+			seen = (seen + e.pressure) / 2
+		}
+		e.pressure = max(seen, e.pressure*(1-r.heard*easing))
+	case r.Partial && admitted == 0 && e.pass > 0: // The key is on another side, which gets this list at the heal.
+		return
 	}
 	// The nodes that were not heard are taken to have admitted their share.
-	balance := e.balance - refill*(1-r.heard)
-	e.pass = min(max(refill+balance/2, trickle*refill)/e.remembered, 1)
+	e.pass = e.passFor(max(refill+(e.balance-refill*(1-r.heard))/2, trickle*refill))
+}
+
+// passFor returns the share of a key's requests to admit, so that it gets an allowance in the next epoch.
+//
+// Its clients are taken to spend 1/peak of an epoch on each admission and 1/pressure on each denial, and to fill the epoch.
+// If they ignore denials the two are the same, and the share is allowance/peak. If they wait after one, few denials hold them.
+func (e *entry) passFor(allowance float64) float64 {
+	if allowance >= e.peak {
+		return 1
+	}
+	return allowance / (allowance + e.pressure*(1-allowance/e.peak))
+}
+
+// shareOf returns how much of a key's refill a partial side may use. That is what the other sides leave, if all go on as before.
+// A key whose traffic has moved here may use this side's share by nodes.
+func (r round) shareOf(e *entry, refill float64) float64 {
+	if e.unseen == 0 {
+		return 1
+	}
+	usual := max(e.usual, e.unseen)
+	wanted := max(e.peak, usual)
+	others := e.unseen / usual * min(wanted/refill, 1)
+	byNodes := float64(max(r.Counted, 1)) / float64(max(r.Expected, r.Counted, 1))
+	return max(1-others, min(e.demand/wanted, byNodes), trickle*byNodes)
 }
 
 func (r round) stepQuota(e *entry, c count) {

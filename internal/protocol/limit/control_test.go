@@ -24,6 +24,21 @@ func TestAListThatOverflowsKeepsTheKeysFurthestOver(t *testing.T) {
 	}
 }
 
+func TestKeysThatHaveFallenSilentGiveWayToOneThatIsOver(t *testing.T) {
+	acme, sums, side := Subject{Limit: "api", Key: "acme"}, map[Subject]*count{}, whole
+	for i := range MaxListed {
+		sums[Subject{Limit: "ip", Key: fmt.Sprint(i)}] = &count{amount: 10.0 / 60, admitted: 10, denied: 5}
+	}
+	l := nextList(&list{}, sums, 10, side, testEpoch, nothingUsed)
+	for range 3 {
+		side.Epoch++
+		l = nextList(l, map[Subject]*count{acme: {amount: 50, admitted: 2000}}, 10, side, testEpoch, nothingUsed)
+	}
+	if e := l.find(acme); e == nil || e.throttled == 0 {
+		t.Errorf("the only key that is over its rate has the entry %+v", e)
+	}
+}
+
 func TestAKeyThatCalmsDownLeavesTheList(t *testing.T) {
 	acme, l := Subject{Limit: "api", Key: "acme"}, &list{}
 	for side := whole; side.Epoch < 100; side.Epoch++ {
@@ -73,7 +88,7 @@ func samplesOf() (*report, *list) {
 	m := &report{1, 2, 3, rank{4, 5}, vs, []row{{rate, count{0.5, 1, 2, 3, 0.25, 0}}, {quota, count{amount: 9, owed: 4}}}, postings}
 	l := &list{
 		rank: rank{1, 2}, hasMajority: true, partial: 3, basis: 4, omitted: 5, reporting: 0.5, versions: vs, changes: postings,
-		entries: []entry{{rate, 1, 2, 3, 4, 5, 6, 7, -8, 9, 0.5, 0}, {Subject: quota, amount: 1, listed: 1, estimate: 11}},
+		entries: []entry{{rate, 1, 2, 3, 4, 5, 6, 7, -8, 12, 9, 0.5, 0}, {Subject: quota, amount: 1, listed: 1, estimate: 11}},
 	}
 	l.encoded = l.encode()
 	return m, l

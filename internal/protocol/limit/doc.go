@@ -25,6 +25,14 @@ const (
 	throttledEpochs = 30
 	// A key owes at most maxDebt refills, and still gets trickle of one while it repays them.
 	maxDebt, trickle = 30, 0.1
+	// Admissions of over surge refills in an epoch are a new flood.
+	surge = 2.5
+	// A key's pressure falls by at most slowEasing in an epoch, since a pulse may follow, or by fastEasing while its refill goes to waste.
+	slowEasing, fastEasing = 0.5, 0.875
+	// It rises by at most steepest times what the admissions call for.
+	steepest = 1.5
+	// While at least spacedFrom of a key's requests pass, a node spaces its denials about evenly.
+	spacedFrom = 0.5
 	// A slow rate may save up a minute's worth, up to slowBurst.
 	slowBurst = 10
 	// usualEpochs is the span of the moving average of a key's admissions.
@@ -55,7 +63,7 @@ const (
 	MaxListed = 4096
 	// maxKeys is the most keys that a gate counts in an epoch, or that a node adds up, besides the listed ones.
 	maxKeys = 1 << 17
-	// maxRows is the most counts or ledger entries in a report or a list.
+	// maxRows is the most counts or ledger entries in a report. A list has as many entries that could have waited.
 	maxRows = 8192
 	// maxVersions is how many different sets of limits a list tells of.
 	maxVersions = 8

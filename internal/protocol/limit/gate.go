@@ -1,6 +1,7 @@
 package limit
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,7 +34,7 @@ type Decision struct {
 	Verdict Verdict
 	// RetryAfter is how long a denied client should wait.
 	RetryAfter time.Duration
-	// Record is the rule's.
+	// Record is the rule's, unless the request counts for nothing here.
 	Record bool
 }
 
@@ -43,6 +44,9 @@ var (
 	// ErrStarting is for a quota, until the node has asked its peers what has been spent, and after its last save.
 	ErrStarting = errors.New("this agent is stopping, or has only just started and is fetching what has been spent of the quotas: try again in a second")
 )
+
+// longestWait is the most that one request can put a node's token bucket in debt.
+const longestWait = maxDebt * time.Minute
 
 // Gate decides requests. It is safe for concurrent use, and waits for no peer, no disk and no call on the node.
 type Gate struct {
@@ -78,6 +82,8 @@ type tally struct {
 	amount, admitted, denied float64
 	// fullAt is the monotonic time at which the node's own token bucket is full again.
 	fullAt time.Duration
+	// untilDenial is how far off the next spaced denial is, as a share of the mean gap. It is zero before the first.
+	untilDenial float64
 }
 
 // NewGate returns a gate with no rules.
@@ -109,53 +115,129 @@ func (g *Gate) use(rules []Rule) {
 	g.rules, g.version = states, version
 }
 
-// Check returns the error that Allow would for a limit and a key that are wrong, and counts nothing.
-func (g *Gate) Check(name, key string) error {
+// Check returns the error that Allow would for a limit that the node does not have.
+func (g *Gate) Check(name string) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	_, err := g.ruleFor(name, key)
+	_, err := g.ruleFor(name)
 	return err
 }
 
-func (g *Gate) ruleFor(name, key string) (*ruleState, error) {
+func (g *Gate) ruleFor(name string) (*ruleState, error) {
 	switch r := g.rules[name]; {
 	case r != nil:
-		return r, CheckKey(key)
+		return r, nil
 	case len(g.rules) == 0:
 		return nil, fmt.Errorf("%w: this agent has none, so declare %.64q under limits in its configuration file", ErrUnknown, name)
 	}
 	return nil, fmt.Errorf("%w: %.64q is not among this agent's, which are %.300s", ErrUnknown, name, strings.Join(slices.Sorted(maps.Keys(g.rules)), ", "))
 }
 
-// Allow decides one request, and counts it. The cost is a whole number up to MaxAmount. One of zero asks about a cost of 1, and counts nothing.
+// Question asks one limit about a request.
+type Question struct {
+	Limit, Key string
+	// Cost is a whole number up to MaxAmount. One of zero asks about a cost of 1, and counts nothing.
+	Cost float64
+	// IsServed is set if the request has had its reply already, so that its cost counts whatever is decided.
+	IsServed bool
+}
+
+// Allow decides one request, and counts it.
 func (g *Gate) Allow(now clock.Time, name, key string, cost float64) (Decision, error) {
+	var d [1]Decision
+	err := g.AllowAll(now, []Question{{Limit: name, Key: key, Cost: cost}}, d[:])
+	return d[0], err
+}
+
+// AllowAll fills in the decision of each of a request's questions, no two of which have the same limit and key.
+// The request uses its limits only if all allow it. It gives ErrStarting only if none denies it.
+func (g *Gate) AllowAll(now clock.Time, questions []Question, decisions []Decision) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r, err := g.ruleFor(name, key)
-	if err != nil {
-		return Decision{}, err
+	claims := make([]claim, 0, 1)
+	for _, q := range questions {
+		r, err := g.ruleFor(q.Limit)
+		if err = cmp.Or(err, CheckKey(q.Key)); err != nil {
+			return err
+		}
+		claims = append(claims, claim{Question: q, rule: r, plan: r.planOf(q.Key)})
 	}
-	plan, d := r.planOf(key), Decision{Record: r.Record}
-	quota := Subject{Limit: r.Name, Key: key}
-	if plan.Quota != Unlimited {
-		quota.Ends = r.periodEnd(now.Wall)
-		if d.RetryAfter = g.awaitQuota(now, quota, plan.Quota, max(cost, 1)); d.RetryAfter > 0 {
-			d.Verdict = OverQuota
-		} else if !g.caughtUp || g.isClosed {
-			return Decision{}, ErrStarting
+	isDenied, isUnsure := false, false
+	for i := range claims {
+		decisions[i] = g.judge(now, &claims[i])
+		isDenied = isDenied || decisions[i].Verdict != Allowed
+		isUnsure = isUnsure || claims[i].plan.Quota != Unlimited && (!g.caughtUp || g.isClosed)
+	}
+	for i := range claims {
+		c, verdict := &claims[i], decisions[i].Verdict
+		switch {
+		case c.IsServed && !g.isClosed || !isDenied && !isUnsure:
+			g.admit(now, c)
+			verdict = Allowed
+		case verdict == Allowed:
+			decisions[i].Record = false
+			continue
+		case verdict == OverRate && c.tally != nil:
+			c.tally.denied += c.Cost
+		}
+		c.rule.decisions[verdict]++
+	}
+	if isUnsure && !isDenied {
+		return ErrStarting
+	}
+	return nil
+}
+
+// claim is a question while it is decided.
+type claim struct {
+	Question
+	rule *ruleState
+	plan Plan
+	// tally is the rate's, once that has been looked at. pass is the list's, if the key is throttled.
+	tally *tally
+	pass  float64
+}
+
+func (c *claim) rate() Subject { return Subject{Limit: c.rule.Name, Key: c.Key} }
+
+func (c *claim) quota(wall time.Duration) Subject {
+	return Subject{c.rule.Name, c.Key, c.rule.periodEnd(wall)}
+}
+
+// timeFor returns how long the rate takes to give so many tokens.
+func (c *claim) timeFor(tokens float64) time.Duration {
+	return time.Duration(min(tokens/c.plan.Rate, longestWait.Seconds()) * float64(time.Second))
+}
+
+// judge counts nothing.
+func (g *Gate) judge(now clock.Time, c *claim) Decision {
+	if c.plan.Quota != Unlimited {
+		if wait := g.awaitQuota(now, c.quota(now.Wall), c.plan.Quota, max(c.Cost, 1)); wait > 0 {
+			return Decision{OverQuota, wait, c.rule.Record}
 		}
 	}
-	if d.Verdict == Allowed && plan.Rate != Unlimited {
-		if d.RetryAfter = g.awaitRate(now.Mono, Subject{Limit: r.Name, Key: key}, plan.Rate, cost); d.RetryAfter > 0 {
-			d.Verdict = OverRate
+	if c.plan.Rate != Unlimited {
+		if wait := g.awaitRate(now.Mono, c); wait > 0 {
+			return Decision{OverRate, wait, c.rule.Record}
 		}
 	}
-	if d.Verdict == Allowed && plan.Quota != Unlimited && cost > 0 {
-		g.Ledger.spend(quota, plan.Quota, cost)
-		g.tallyOf(quota, plan.Quota).admitted += cost
+	return Decision{Record: c.rule.Record}
+}
+
+// admit counts a claim against its rate and its quota.
+func (g *Gate) admit(now clock.Time, c *claim) {
+	if t := c.tally; t != nil {
+		t.fullAt, t.admitted = min(max(t.fullAt, now.Mono)+c.timeFor(c.Cost), now.Mono+2*longestWait), t.admitted+c.Cost
+		// Requests that were denied before they were served had no cost yet. They are taken to be like those that passed.
+		if c.IsServed && c.pass > 0 {
+			t.denied += min(c.Cost*(1/c.pass-1), MaxAmount)
+		}
 	}
-	r.decisions[d.Verdict]++
-	return d, nil
+	if c.plan.Quota != Unlimited && c.Cost > 0 {
+		quota := c.quota(now.Wall)
+		g.Ledger.spend(quota, c.plan.Quota, c.Cost)
+		g.tallyOf(quota, c.plan.Quota).admitted += c.Cost
+	}
 }
 
 func (r *ruleState) periodEnd(wall time.Duration) int64 {
@@ -178,27 +260,36 @@ func (g *Gate) awaitQuota(now clock.Time, s Subject, quota, cost float64) time.D
 	return 0
 }
 
-// awaitRate counts a request, and returns how long it must wait for its rate, or zero.
-func (g *Gate) awaitRate(now time.Duration, s Subject, rate, cost float64) time.Duration {
-	if rate == 0 {
+// awaitRate returns how long a request must wait for its rate, or zero.
+func (g *Gate) awaitRate(now time.Duration, c *claim) time.Duration {
+	if c.plan.Rate == 0 {
 		return time.Minute
 	}
-	const longest = maxDebt * time.Minute
-	timeFor := func(tokens float64) time.Duration {
-		return time.Duration(min(tokens/rate, longest.Seconds()) * float64(time.Second))
-	}
-	t := g.tallyOf(s, rate)
+	c.tally = g.tallyOf(c.rate(), c.plan.Rate)
 	// A cost above the bucket's depth passes when that is full, and leaves a debt.
-	wait := t.fullAt - now - timeFor(max(burstOf(rate, g.epoch)-max(cost, 1), 0)) - time.Microsecond
-	if e := g.list.find(s); e != nil && e.throttled > 0 && g.random.Float64() >= e.pass {
-		wait = max(wait, timeFor(cost), 1)
+	wait := c.tally.fullAt - now - c.timeFor(max(burstOf(c.plan.Rate, g.epoch)-max(c.Cost, 1), 0)) - time.Microsecond
+	if e := g.list.find(c.rate()); e != nil && e.throttled > 0 {
+		if c.pass = e.pass; g.sheds(c.tally, e.pass, c.Cost) {
+			wait = max(wait, c.timeFor(c.Cost), 1)
+		}
 	}
-	if wait > 0 {
-		t.denied += cost
-		return wait
+	return max(wait, 0)
+}
+
+// sheds draws whether a throttled key's request is denied. Rare denials are spaced, since their number in an epoch
+// decides what a client gets that waits after each. Only requests that cost 1 are, or cheap ones could be sent to take the denials.
+func (g *Gate) sheds(t *tally, pass, cost float64) bool {
+	if pass < spacedFrom || cost != 1 {
+		return g.random.Float64() >= pass
 	}
-	t.fullAt, t.admitted = max(t.fullAt, now)+timeFor(cost), t.admitted+cost
-	return 0
+	if t.untilDenial == 0 {
+		t.untilDenial = 1 - g.random.Float64()
+	}
+	if t.untilDenial -= 1 - pass; t.untilDenial > 0 {
+		return false
+	}
+	t.untilDenial += 0.75 + g.random.Float64()/2
+	return true
 }
 
 func (g *Gate) tallyOf(s Subject, amount float64) *tally {
@@ -206,7 +297,7 @@ func (g *Gate) tallyOf(s Subject, amount float64) *tally {
 	if t == nil {
 		t = &tally{}
 		if last := g.closed[s]; last != nil {
-			t.fullAt = last.fullAt
+			t.fullAt, t.untilDenial = last.fullAt, last.untilDenial
 		}
 		// A heavy key is among the first of any epoch, so only light ones go uncounted.
 		if len(g.open) >= maxKeys && g.list.find(s) == nil {

@@ -144,3 +144,24 @@ func BenchmarkAllow(b *testing.B) {
 		})
 	}
 }
+
+func TestAnAgentThatIsStartingDeniesABlockedKey(t *testing.T) {
+	g := gateFor(Plan{50, 1000}, map[string]Plan{"blocked": {0, 1000}})
+	g.setCaughtUp(false)
+	if d, err := g.Allow(at(0), "api", "blocked", 1); err != nil || d.Verdict != OverRate {
+		t.Errorf("the decision is %+v (%v)", d, err)
+	}
+}
+
+func TestCostsThatComeAfterTheReplyShowTheDemand(t *testing.T) {
+	g, acme := gateFor(Plan{50, Unlimited}, nil), Subject{Limit: "api", Key: "acme"}
+	g.enforce(&list{entries: []entry{{Subject: acme, throttled: 1, pass: 0.25}}})
+	for range 20 {
+		if err := g.AllowAll(at(0), []Question{{"api", "acme", 100, true}}, make([]Decision, 1)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := g.close()[acme]; got.admitted != 2000 || got.denied != 6000 {
+		t.Errorf("the tally is %+v", got)
+	}
+}

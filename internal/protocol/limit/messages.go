@@ -209,7 +209,7 @@ func (l *list) encode() []byte {
 	b = wire.AppendInt(l.versions.append(appendNumber(b, l.reporting)), len(l.entries))
 	var t table
 	for _, e := range l.entries {
-		b = t.append(b, e.Subject, e.amount, e.demand, e.admitted, e.usual, e.balance, e.remembered, e.pass, e.unseen, e.estimate)
+		b = t.append(b, e.Subject, e.amount, e.demand, e.admitted, e.usual, e.balance, e.pressure, e.pass, e.unseen, max(e.estimate, e.peak))
 		b = append(b, e.listed, e.throttled)
 	}
 	return appendPostings(b, l.changes)
@@ -222,7 +222,10 @@ func readList(encoded []byte) (*list, error) {
 	l.partial, l.basis, l.omitted = r.Int(math.MaxUint8), r.Int(summary.MaxNodes), r.Int(math.MaxInt32)
 	l.reporting, l.versions = min(max(readNumber(r), 0), 1), readVersions(r)
 	l.entries = readRows(r, func(t *table, e *entry) {
-		e.Subject = t.read(r, &e.balance, &e.amount, &e.demand, &e.admitted, &e.usual, &e.balance, &e.remembered, &e.pass, &e.unseen, &e.estimate)
+		e.Subject = t.read(r, &e.balance, &e.amount, &e.demand, &e.admitted, &e.usual, &e.balance, &e.pressure, &e.pass, &e.unseen, &e.estimate)
+		if !e.isQuota() { // The two share a place.
+			e.peak, e.estimate = e.estimate, 0
+		}
 		if e.listed, e.throttled = r.Byte(), r.Byte(); e.amount == 0 {
 			r.Fail("an entry has no limit")
 		}

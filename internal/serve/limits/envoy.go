@@ -4,14 +4,19 @@ package limits
 // since the generated package would add 4 MB to every agent's memory: see journal/fleet-wide-limits.md.
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"peerstat/internal/agent/local"
 	"peerstat/internal/ingest/otlp"
 	"peerstat/internal/protocol/limit"
 )
@@ -19,14 +24,19 @@ import (
 // EnvoyPath is the method that Envoy calls.
 const EnvoyPath = "/envoy.service.ratelimit.v3.RateLimitService/ShouldRateLimit"
 
-// maxCall is the longest request, in bytes.
-const maxCall = 16 << 10
+const (
+	// maxCall is the longest request, in bytes. Envoy takes 60 KiB of a client's headers, and several descriptors may repeat them.
+	maxCall        = 512 << 10
+	maxDescriptors = 256
+	// problemEnvoy is the code of the problem that a call has, or has had within problemLasts.
+	problemEnvoy, problemLasts = "envoy_call_unsupported", 5 * time.Minute
+)
 
 // Field numbers, by message.
 const (
 	requestDescriptors, requestHits       = 2, 3
 	descriptorEntries, descriptorHits     = 1, 3
-	descriptorIsNegative                  = 4
+	descriptorLimit, descriptorIsNegative = 2, 4
 	entryKey, entryValue, wrappedValue    = 1, 2, 1
 	responseCode, responseStatuses        = 1, 2
 	responseHeaders                       = 3
@@ -66,58 +76,76 @@ func eachField(message []byte, take func(field) error) error {
 	return nil
 }
 
-// readRequest returns a question for each descriptor. A cost of zero is how Envoy asks without spending.
-func readRequest(message []byte) (questions []question, err error) {
-	var descriptors [][]byte
+// descriptor is one of a call's questions.
+type descriptor struct {
+	question
+	// hasOwnCost is set unless the cost is the call's.
+	hasOwnCost bool
+	// ignored names a field that it has and that is not honoured.
+	ignored string
+}
+
+// readRequest returns a call's descriptors. A cost of zero is how Envoy asks without spending.
+func readRequest(message []byte) (descriptors []descriptor, err error) {
+	var encoded [][]byte
 	hits := uint64(1)
 	err = eachField(message, func(f field) error {
 		switch f.id {
 		case requestDescriptors:
-			descriptors = append(descriptors, f.bytes)
+			encoded = append(encoded, f.bytes)
 		case requestHits:
 			hits = max(f.number, 1)
 		}
 		return nil
 	})
-	for i := 0; i < len(descriptors) && err == nil; i++ {
-		questions = append(questions, question{cost: hits})
-		err = questions[i].readDescriptor(descriptors[i])
+	if len(encoded) > maxDescriptors {
+		return nil, fmt.Errorf("the call has %d descriptors, and may have %d", len(encoded), maxDescriptors)
 	}
-	if err == nil && len(questions) == 0 {
-		err = errors.New("the request has no descriptor")
+	for i := 0; i < len(encoded) && err == nil; i++ {
+		descriptors = append(descriptors, descriptor{question: question{cost: hits}})
+		err = descriptors[i].read(encoded[i])
 	}
-	return questions, err
+	return descriptors, err
 }
 
-// readDescriptor takes the limit's name from the first entry's key, and joins the entries' values into the key.
-func (q *question) readDescriptor(descriptor []byte) error {
+// read takes the limit's name from the first entry's key, and joins the entries' values into the key.
+func (d *descriptor) read(encoded []byte) error {
 	var values []string
-	err := eachField(descriptor, func(f field) error {
-		switch {
-		case f.id == descriptorEntries:
+	isNegative := false
+	err := eachField(encoded, func(f field) error {
+		switch f.id {
+		case descriptorEntries:
 			values = append(values, "")
 			return eachField(f.bytes, func(f field) error {
 				if f.id == entryKey && len(values) == 1 {
-					q.limit = string(f.bytes)
+					d.limit = string(f.bytes)
 				} else if f.id == entryValue {
 					values[len(values)-1] = string(f.bytes)
 				}
 				return nil
 			})
-		case f.id == descriptorHits:
-			q.cost = 0
+		case descriptorHits:
+			d.cost, d.hasOwnCost = 0, true
 			return eachField(f.bytes, func(f field) error {
 				if f.id == wrappedValue {
-					q.cost = f.number
+					d.cost = f.number
 				}
 				return nil
 			})
-		case f.id == descriptorIsNegative && f.number != 0:
-			return errors.New("negative hits are not taken: what a key has used is never given back")
+		case descriptorLimit:
+			d.ignored = "a limit of its own, but only the agent's limits hold: give the key an override there"
+		case descriptorIsNegative:
+			isNegative = f.number != 0
 		}
 		return nil
 	})
-	q.key = strings.Join(values, "|")
+	if isNegative {
+		d.cost, d.hasOwnCost, d.ignored = 0, false, "negative hits, but what a key has used is never given back"
+	}
+	d.key, d.cost = strings.Join(values, "|"), min(d.cost, limit.MaxAmount)
+	if limit.CheckKey(d.key) != nil { // The values are often a client's own text.
+		d.key = fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(d.key)))
+	}
 	return err
 }
 
@@ -149,36 +177,103 @@ func encodeResponse(decisions []limit.Decision) []byte {
 	return appendBytes(response, responseHeaders, header)
 }
 
+// shouldRateLimit fails a call only while the agent cannot count a quota, since Envoy lets a request pass whose call fails.
 func (s *Service) shouldRateLimit(w http.ResponseWriter, r *http.Request) {
-	switch decisions, err := s.decideCall(r); {
-	case errors.Is(err, limit.ErrStarting):
+	decisions, err := s.decideCall(r)
+	if errors.Is(err, limit.ErrStarting) {
 		otlp.Refuse(w, r, http.StatusServiceUnavailable, err.Error())
-	case err != nil:
-		otlp.Refuse(w, r, http.StatusBadRequest, err.Error())
-	default:
-		otlp.ReplyCall(w, encodeResponse(decisions))
+		return
 	}
+	if err != nil {
+		if r.Context().Err() == nil { // Otherwise Envoy has given up on the call.
+			s.envoy.complain("a request is denied, because Envoy's call cannot be decided: " + err.Error())
+		}
+		decisions = []limit.Decision{{Verdict: limit.OverRate, RetryAfter: time.Second}}
+	}
+	otlp.ReplyCall(w, encodeResponse(decisions))
 }
 
-// decideCall counts nothing of a request that has a mistake.
+// decideCall returns a decision for each descriptor. Those that repeat a limit and a key count once, and those of unknown limits not at all.
 func (s *Service) decideCall(r *http.Request) ([]limit.Decision, error) {
 	message, err := otlp.ReadCall(r, maxCall)
 	if err != nil {
 		return nil, err
 	}
-	questions, err := readRequest(message)
-	gate, _ := s.node.Gate()
-	for _, q := range questions {
-		if err == nil {
-			err = gate.Check(q.limit, q.key)
+	descriptors, err := readRequest(message)
+	if err != nil {
+		return nil, err
+	}
+	gate, now := s.node.Gate()
+	var questions []limit.Question
+	place := func(d descriptor) int {
+		return slices.IndexFunc(questions, func(q limit.Question) bool { return q.Limit == d.limit && q.Key == d.key })
+	}
+	for _, d := range descriptors {
+		if err := gate.Check(d.limit); err != nil {
+			s.envoy.complain("one of Envoy's descriptors limits nothing: " + err.Error())
+			continue
 		}
-		if err == nil && q.cost > limit.MaxAmount {
-			err = errCost
+		if d.ignored != "" {
+			s.envoy.complain(fmt.Sprintf("Envoy's descriptor for %s has %s", d.limit, d.ignored))
+		}
+		q := limit.Question{Limit: d.limit, Key: d.key, Cost: float64(d.cost), IsServed: s.envoy.isServed(d)}
+		if at := place(d); at < 0 {
+			questions = append(questions, q)
+		} else if q.Cost > questions[at].Cost {
+			questions[at] = q
 		}
 	}
-	decisions := make([]limit.Decision, len(questions))
-	for i := 0; i < len(questions) && err == nil; i++ {
-		decisions[i], err = s.decide(questions[i])
+	decided := make([]limit.Decision, len(questions))
+	if err := gate.AllowAll(now, questions, decided); err != nil {
+		return nil, err
 	}
-	return decisions, err
+	for i, q := range questions {
+		if verdict := decided[i].Verdict; decided[i].Record && q.Cost > 0 {
+			if q.IsServed {
+				verdict = limit.Allowed
+			}
+			s.record(question{q.Limit, q.Key, uint64(q.Cost)}, verdict)
+		}
+	}
+	decisions := make([]limit.Decision, len(descriptors))
+	for i, d := range descriptors {
+		if at := place(d); at >= 0 {
+			decisions[i] = decided[at]
+		}
+	}
+	return decisions, nil
+}
+
+// envoy is what the service remembers of Envoy's calls.
+type envoy struct {
+	sink local.Sink
+	// chargedLater has the names of the limits that have been asked with a cost of zero.
+	chargedLater sync.Map
+	// mu guards withdrawal, which ends the problem.
+	mu         sync.Mutex
+	withdrawal *time.Timer
+}
+
+// isServed reports whether a descriptor has the cost of a reply that has been sent. The call does not say so,
+// but Envoy then asks the same limit with a cost of zero before each request.
+func (e *envoy) isServed(d descriptor) bool {
+	if !d.hasOwnCost {
+		return false
+	}
+	_, isChargedLater := e.chargedLater.Load(d.limit)
+	if d.cost == 0 && !isChargedLater {
+		e.chargedLater.Store(d.limit, nil)
+	}
+	return isChargedLater && d.cost > 0
+}
+
+// complain shows a problem, until no call has had any for problemLasts.
+func (e *envoy) complain(message string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.withdrawal == nil {
+		e.withdrawal = time.AfterFunc(problemLasts, func() { e.sink.Resolve(problemEnvoy) })
+	}
+	e.withdrawal.Reset(problemLasts)
+	e.sink.Report(problemEnvoy, message)
 }

@@ -35,13 +35,14 @@ type Node interface {
 
 // Service decides requests for one agent.
 type Service struct {
-	node Node
+	node  Node
+	envoy envoy
 	recorder
 }
 
 // Register adds the routes. The decisions of limits that ask for it are written to the sink, until ctx ends.
 func Register(ctx context.Context, mux *http.ServeMux, node Node, sink local.Sink) *Service {
-	s := &Service{node: node, recorder: recorder{sink: sink, ended: ctx.Done()}}
+	s := &Service{node: node, envoy: envoy{sink: sink}, recorder: recorder{sink: sink, ended: ctx.Done()}}
 	mux.HandleFunc(Path, s.allow)
 	mux.HandleFunc("POST "+EnvoyPath, s.shouldRateLimit)
 	mux.HandleFunc("GET /v1/limits", func(w http.ResponseWriter, _ *http.Request) { reply(w, http.StatusOK, node.Limits(listedKeys)) })
