@@ -238,6 +238,9 @@ func (s *Service) waitForLedger(until time.Duration) {
 	d.catchUpBy = max(d.catchUpBy, until)
 }
 
+// givesUpAt returns when a node that is catching up decides by what it has. It first ends a fetch, whose next page may bring news.
+func (d *downward) givesUpAt() time.Duration { return max(d.catchUpBy, d.fetch.until) }
+
 func (s *Service) caughtUp() {
 	s.down.catchUpBy = 0
 	s.gate.setCaughtUp(true)
@@ -255,7 +258,7 @@ func (s *Service) stepAsking() time.Duration {
 		due = max(s.sideAt+s.part(overdue), d.askAt)
 	}
 	if now < due && d.catchUpBy != 0 {
-		return min(due, d.catchUpBy)
+		return min(due, d.givesUpAt())
 	} else if now < due {
 		return due
 	}
@@ -265,5 +268,5 @@ func (s *Service) stepAsking() time.Duration {
 	if d.askedFor = s.side.Epoch; d.catchUpBy == 0 {
 		return clock.Never
 	}
-	return min(now+askGap, d.catchUpBy)
+	return min(now+askGap, d.givesUpAt())
 }

@@ -13,7 +13,10 @@ import (
 const (
 	shards = 256
 	// A shard has up to shardKeys keys that the whole fleet knows of, and as many more that only this node does.
-	shardKeys = 512
+	// That leaves room for the fullest shard of a ledger that has maxKeys.
+	shardKeys = 640
+	// turns is how many lists it takes to publish a full ledger.
+	turns = shards * shardKeys / maxRows
 )
 
 // Ledger is what keys have used of their quotas. It is safe for concurrent use.
@@ -63,6 +66,8 @@ type account struct {
 	quota float64
 	// isNews is set if the standing has risen, and the root may not know.
 	isNews, isUnsaved bool
+	// waited counts the rounds for which a root has had use that is due, and no room to publish it.
+	waited uint8
 }
 
 func (a *account) isShared() bool { return a.standing != standing{} }
@@ -104,27 +109,31 @@ func (sh *shard) each(visit func(*shard, Subject, *account)) {
 	}
 }
 
+// weighed is a subject that is to be sorted, the lightest first.
+type weighed struct {
+	Subject
+	weight float64
+}
+
+func (w weighed) compare(o weighed) int {
+	if c := cmp.Compare(w.weight, o.weight); c != 0 {
+		return c
+	}
+	return w.Subject.compare(o.Subject)
+}
+
 // forgetLightest drops the quarter of the unshared accounts that hold least of their quotas. It returns how many held any.
 func (sh *shard) forgetLightest() (lost uint64) {
-	type weighed struct {
-		Subject
-		share float64
-	}
 	var all []weighed
 	for s, a := range sh.accounts {
 		if !a.isShared() {
 			all = append(all, weighed{s, a.held / max(a.quota, 1)})
 		}
 	}
-	slices.SortFunc(all, func(a, b weighed) int {
-		if c := cmp.Compare(a.share, b.share); c != 0 {
-			return c
-		}
-		return a.compare(b.Subject)
-	})
+	slices.SortFunc(all, weighed.compare)
 	for _, w := range all[:len(all)/4] {
 		delete(sh.accounts, w.Subject)
-		if w.share > 0 {
+		if w.weight > 0 {
 			lost++
 		}
 	}
@@ -236,23 +245,44 @@ func (l *Ledger) release(share float64, isListed func(Subject) bool, give func(s
 }
 
 // publish is release for a root. It returns the changes for the list, and how many keys found no room.
+//
+// All news is published at once, and all use that spends a quota. Of other use that is due, maxRows keys' is: first that which
+// has waited longest, or is most of what is left. So however many keys are busy, none waits for over twice turns rounds.
 func (l *Ledger) publish(mayBook bool, isListed func(Subject) bool) (changes []posting, omitted int) {
-	l.each(func(sh *shard, s Subject, a *account) {
+	post := func(sh *shard, s Subject, a *account) {
 		sum := a.booked + a.held
-		if len(changes) < maxRows && a.held > 0 && (sum-a.known() >= (a.quota-a.known())/slack || sum <= a.least || isListed(s)) {
-			to := standing{least: sum}
-			if mayBook {
-				to = standing{booked: sum}
-			}
-			switch {
-			case l.raise(sh, s, a, to):
-				a.isNews, a.held = true, sum-a.booked
-				signal(l.Urgent)
-			case !a.isShared():
-				omitted++
+		to := standing{least: sum}
+		if mayBook {
+			to = standing{booked: sum}
+		}
+		if a.waited = 0; l.raise(sh, s, a, to) {
+			a.isNews, a.held = true, sum-a.booked
+			signal(l.Urgent)
+		} else if !a.isShared() {
+			omitted++
+		}
+	}
+	var due []weighed
+	l.each(func(sh *shard, s Subject, a *account) {
+		more, left := a.booked+a.held-a.known(), a.quota-a.known()
+		switch {
+		case a.held == 0 || more <= 0 && !mayBook || more > 0 && more < left/slack && !isListed(s):
+		case more >= left && left > 0 || a.isNews || !a.isShared() && sh.shared >= shardKeys:
+			post(sh, s, a)
+		default:
+			a.waited = min(a.waited+1, 4*turns)
+			due = append(due, weighed{s, float64(a.waited)})
+			if left > 0 {
+				due[len(due)-1].weight += turns * max(more, 0) / left
 			}
 		}
-		if len(changes) < maxRows && a.isNews {
+	})
+	slices.SortFunc(due, weighed.compare)
+	for _, w := range due[max(len(due)-maxRows, 0):] {
+		l.update(w.Subject, func(sh *shard, a *account) { post(sh, w.Subject, a) })
+	}
+	l.each(func(_ *shard, s Subject, a *account) {
+		if a.isNews {
 			a.isNews, changes = false, append(changes, posting{Subject: s, standing: a.standing})
 		}
 	})

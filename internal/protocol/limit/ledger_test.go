@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"peerstat/internal/testtool"
 )
 
 func subject(key string) Subject { return Subject{"api", key, 2e9} }
@@ -61,5 +63,30 @@ func TestLedgersAgreeWhateverTheOrder(t *testing.T) {
 	}
 	if one.expire(2e9); one.checksum() != 0 {
 		t.Error("a period that has ended is kept")
+	}
+}
+
+func TestEveryKeyOfAFullLedgerIsPublishedInTurn(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	const keys = 130_000
+	root, subjects, published := &Ledger{}, make([]Subject, keys), map[Subject]bool{}
+	for i := range subjects {
+		subjects[i] = subject(fmt.Sprint("customer-", i))
+	}
+	for range keys/maxRows + 2 {
+		for _, s := range subjects {
+			root.hold(s, 1e6, 1)
+		}
+		changes, omitted := root.publish(true, func(Subject) bool { return true })
+		if len(changes) > maxRows || omitted > 0 || root.forgotten.Load() > 0 {
+			t.Fatalf("%d changes, with %d keys omitted and %d forgotten", len(changes), omitted, root.forgotten.Load())
+		}
+		for _, p := range changes {
+			published[p.Subject] = true
+		}
+	}
+	if len(published) != keys {
+		t.Errorf("%d of %d keys have been published", len(published), keys)
 	}
 }

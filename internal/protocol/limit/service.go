@@ -120,7 +120,7 @@ func (s *Service) Step() time.Duration {
 	if s.Stopping() {
 		return min(next, s.handOver())
 	}
-	if by := s.down.catchUpBy; by != 0 && (s.Now.Mono >= by || s.Alone()) {
+	if s.down.catchUpBy != 0 && (s.Now.Mono >= s.down.givesUpAt() || s.Alone()) {
 		s.caughtUp()
 	}
 	if s.isAnswered() {
@@ -177,7 +177,7 @@ func (s *Service) diagnose() {
 	}
 	if s.version != 0 && s.list.omitted > 0 {
 		full = fmt.Sprintf("the fleet has no room for %d keys that are near or over their limits, so each node limits those by itself. "+
-			"It holds %d keys to their rates, and about %d to their quotas. Use fewer keys or higher limits", s.list.omitted, MaxListed, shards*shardKeys)
+			"It holds %d keys to their rates, and about %d to their quotas. Use fewer keys or higher limits", s.list.omitted, MaxListed, maxKeys)
 	}
 	s.Problem(ProblemDiffer, differ)
 	s.Problem(ProblemFull, full)

@@ -104,7 +104,7 @@ func (s *Service) heap(subject Subject, c count) {
 	switch sum := s.up.pile[subject]; {
 	case sum != nil:
 		sum.add(c)
-	case len(s.up.pile) < maxKeys || s.list.find(subject) != nil:
+	case len(s.up.pile) < maxKeys || s.list.find(subject) != nil || c.owed > 0 && len(s.up.pile) < maxKeys+shards*shardKeys:
 		s.up.pile[subject] = new(c)
 	case c.owed > 0:
 		s.gate.Ledger.hold(subject, c.amount, c.owed)
