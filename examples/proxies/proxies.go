@@ -20,7 +20,8 @@ var Programs = []string{"nginx", "haproxy"}
 type Addresses struct{ Listen, Agent, Backend string }
 
 // Install writes the files into a folder, and returns the command that runs a program in the foreground, with nothing outside that folder.
-func Install(program, dir string, at Addresses) (command []string, err error) {
+// Pairs of old and new text change the files further.
+func Install(program, dir string, at Addresses, changes ...string) (command []string, err error) {
 	private := "http {\n    access_log off;\n"
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		private += "    " + kind + "_temp_path " + dir + ";\n"
@@ -28,7 +29,7 @@ func Install(program, dir string, at Addresses) (command []string, err error) {
 	edits := strings.NewReplacer("127.0.0.1:8080", at.Listen, api.DefaultAddress, at.Agent, "127.0.0.1:9000", at.Backend, "/etc/haproxy", dir, "http {\n", private)
 	for _, name := range []string{"nginx.conf", "haproxy.cfg", "peerstat.lua"} {
 		text, _ := files.ReadFile(name) // It is embedded.
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(edits.Replace(string(text))), 0o600); err != nil {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(strings.NewReplacer(changes...).Replace(edits.Replace(string(text)))), 0o600); err != nil {
 			return nil, err
 		}
 	}

@@ -169,9 +169,9 @@ type Proxy struct {
 	url string
 }
 
-// StartProxy runs a program in an empty folder, and returns once it listens.
-func StartProxy(program, dir string, at proxies.Addresses) (*Proxy, error) {
-	line, err := proxies.Install(program, dir, at)
+// StartProxy runs a program in an empty folder, and returns once it listens. The changes are those of proxies.Install.
+func StartProxy(program, dir string, at proxies.Addresses, changes ...string) (*Proxy, error) {
+	line, err := proxies.Install(program, dir, at, changes...)
 	if err != nil {
 		return nil, err
 	}
