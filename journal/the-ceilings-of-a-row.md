@@ -28,4 +28,4 @@ Names of many nodes, or of many hours, can still pass the 640,000 that a sum hol
 
 ## The test
 
-`faults.TestWhateverIsConfirmedAtTheCeilingsIsKept` draws requests of six shapes, and takes each through a receipt, a crash or a stop, settlement, the hour's sum and a read. `-ceilings 10 -seed 2` draws more.
+`faults.TestWhateverIsConfirmedAtTheCeilingsIsKept` draws requests of six shapes, and takes each through a receipt, a crash or a stop, settlement, the hour's sum and a read. `-ceilings` and `-seed` draw more. Seeds 1 and 3 pass. With seed 2, 35 MB of undated labels at epochs of a minute trip the simulator's guard of 100 MB sent in an epoch, since rows are sent whole at each level.

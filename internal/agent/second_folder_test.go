@@ -3,12 +3,14 @@
 package agent
 
 import (
+	"context"
 	"maps"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"peerstat/internal/host/seal"
+	"peerstat/internal/host/store"
 	"peerstat/internal/testtool"
 )
 
@@ -44,4 +46,22 @@ func TestAnOperatorsLinkToTheLogIsNoSecondLog(t *testing.T) {
 	if seconds := logFolders.Seconds(first.cfg.DataDir, first.writes.fleet(), first.writes.path); len(seconds) > 0 {
 		t.Errorf("%q would be deleted", seconds)
 	}
+}
+
+func TestAStoppingAgentsFolderIsMarkedUntilItIsFree(t *testing.T) {
+	t.Parallel()
+	a := prepare(t, Config{Name: "a", Bind: "127.0.0.1:0", DataDir: t.TempDir()})
+	release, isMarked := a.saver.release, false
+	a.saver.release = func() {
+		<-a.saver.ended
+		eventually(t, a, "the folder is marked", func() bool { isMarked = store.IsStopping(a.cfg.DataDir); return isMarked })
+		release()
+	}
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	if a.Run(stopped); !isMarked {
+		t.Error("the folder was never freed")
+	}
+	<-a.writes.ended
+	eventually(t, a, "the mark is gone", func() bool { return !store.IsStopping(a.cfg.DataDir) })
 }

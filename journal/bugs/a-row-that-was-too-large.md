@@ -25,3 +25,4 @@ Real agents had all 101 orders with no fault, a crash and a stop. They also deli
 ## Cost
 
 To decode one metric of a large row now reads all the row's labels.
+Above its cluster a row is cut by metric shard, and each part spells its own labels. Those parts can now take up to 128 MiB together, where they used to fold at 31 MB, and so take longer to settle.

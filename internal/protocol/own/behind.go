@@ -90,6 +90,8 @@ type check struct {
 	logged    map[uint32]bool
 	// heeded are the boots whose uncheckedMark has led to flags.
 	heeded []uint32
+	// renamedAfter is where the log ended under a former id, if this process has taken its node's place. Otherwise it is zero.
+	renamedAfter int64
 	// movedIn is the recovered log's move.markedIn.
 	movedIn int64
 	// over is set once nothing more is to be learnt.

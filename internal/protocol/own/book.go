@@ -212,6 +212,7 @@ func (b *Book) booked(key settle.Key) settle.Key {
 // Step starts the work that is due. It has no time of its own: a node calls it at each close, and that is often enough.
 func (b *Book) Step() {
 	b.giveUpUnopened()
+	b.dropFormer()
 	if b.feeders.lostWrites && b.open != 0 && b.age() > batchCheckpointsLast {
 		b.feeders.lostWrites, b.feeders.changed = false, true
 		b.saveIndexes()

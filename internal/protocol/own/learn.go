@@ -33,6 +33,7 @@ func (b *Book) learn(rows []settle.Row) {
 	c, later, ranUntil := &b.check, map[uint32]bool{}, int64(0)
 	var marks []signed
 	var registers []register
+	var hasRunBeside bool
 	if c.endings == nil {
 		c.endings = map[uint32]ending{}
 	}
@@ -79,6 +80,7 @@ func (b *Book) learn(rows []settle.Row) {
 		if !e.stopped {
 			e.epoch = max(e.epoch, ran)
 		}
+		hasRunBeside = hasRunBeside || b.ranBeside(r, figures, max(ran, e.epoch))
 		if ranUntil = max(ranUntil, ran); e != (ending{}) { // Each row of dated writes has a boot of its own, and as a rule no ending.
 			c.endings[r.Boot] = e
 		}
@@ -97,6 +99,9 @@ func (b *Book) learn(rows []settle.Row) {
 	}
 	if len(later) > 0 {
 		b.fallBehind()
+	}
+	if hasRunBeside {
+		b.feeders.outdate(c.markedIn)
 	}
 	b.learnMarks(marks)
 	for _, all := range registers {

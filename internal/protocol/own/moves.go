@@ -1,6 +1,7 @@
 package own
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 
 // movedMark is that mark. Its state is a bool, which is set if its process took that node's place, and is no clone. No feeder has this name.
 const movedMark = "\xfe"
+
+// formerStream has the Former id and the end of its rows, until some process has ended the wait for it.
+const formerStream = "former"
 
 // move is what a log knows of changes of id.
 type move struct {
@@ -43,7 +47,7 @@ func (b *Book) EndFormer() (until int64, ok bool) {
 			return 0, false
 		}
 	}
-	until, n.formerUntil = n.formerUntil, 0
+	until, n.formerUntil, n.formerEndedAt = n.formerUntil, 0, b.host.Now.Mono
 	return until, true
 }
 
@@ -52,6 +56,52 @@ func (b *Book) recallFormer(keys []settle.Key, epochs clock.Epochs) {
 	for _, key := range keys {
 		if n := &b.namesakes; key.ID == n.former && n.wasAlone && !b.feeders.hasStopped {
 			n.formerUntil = max(n.formerUntil, epochs.At(time.Duration(key.End())*time.Second))
+		}
+	}
+	n := &b.namesakes
+	if _, ok := b.Former(); ok && n.formerUntil > 0 {
+		b.log.Snapshot(formerStream, 1, binary.AppendVarint(n.former.Append(nil), n.formerUntil))
+		return
+	}
+	_, saved, _ := b.log.ReadSnapshot(formerStream) // The reader fails too.
+	r := wire.NewReader(saved)
+	id, until := ident.ReadID(r), r.Varint()
+	if r.Err() == nil && n.former == (ident.ID{}) && b.feeders.sound {
+		n.former, n.formerUntil = id, until
+	} else if saved != nil {
+		b.log.Drop(formerStream)
+	}
+}
+
+// dropFormer tells later processes that the wait for the Former id is over, once the fleet has had time to hear of that.
+func (b *Book) dropFormer() {
+	if n := &b.namesakes; n.formerEndedAt != 0 && b.host.Now.Mono >= n.formerEndedAt+risesIn {
+		n.formerEndedAt = 0
+		b.log.Drop(formerStream)
+	}
+}
+
+// ranBeside reports whether a row of the node's present id is of another node: one that ran while this log was written under a former id.
+func (b *Book) ranBeside(row settle.Row, figures *body.Body, ranUntil int64) bool {
+	logEnd := b.check.renamedAfter
+	if logEnd == 0 || ranUntil < logEnd {
+		return false
+	}
+	first, last := figures.Span()
+	window, err := body.Read(row, first, last)
+	if err != nil {
+		return false
+	}
+	c, _ := window.Census()
+	return c.CountsNodes() && first+int64(c.Lead) < logEnd-1
+}
+
+// outdate makes the table's feeders newer than the marks that such a node has left up to some epoch, for later processes too.
+// Feeders of one id on two nodes have nothing in common.
+func (t *feeders) outdate(epoch int64) {
+	for _, f := range t.byID {
+		if !f.isLearnt && f.runs != nil && f.at <= epoch {
+			f.at, f.unmarked, t.changed = epoch+1, true, true
 		}
 	}
 }

@@ -70,6 +70,8 @@ type namesakes struct {
 	// EndFormer clears formerUntil when it reports it.
 	wasAlone    bool
 	formerUntil int64
+	// formerEndedAt is when it did, until the log has forgotten the Former id.
+	formerEndedAt time.Duration
 }
 
 // namesake is a disk that is awaited. The disk zero is that of a process which only the roster has seen.

@@ -85,6 +85,9 @@ func Open(cfg Config) (*Book, error) {
 	b.check.logEnd = max(b.check.logEnd, b.attendance.accounted.Last(), b.feeders.lastWrite())
 	b.check.wanted = b.feeders.hasPositions() || b.batchCheckpoints.recovered != nil || len(b.check.recovered.keys)+len(b.feeders.unchecked.guessed.keys) > 0
 	b.check.inherited, b.check.movedIn = b.feeders.gap, b.feeders.move.markedIn
+	if t := &b.feeders; t.isInPlace && !t.isCopy && t.hasMoved(ident.Of(cfg.Region, cfg.Name)) {
+		b.check.renamedAfter = cmp.Or(t.unchecked.since, b.check.logEnd) // An earlier process of this id may have had no reply.
+	}
 	return b, err
 }
 
