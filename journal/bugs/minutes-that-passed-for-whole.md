@@ -8,6 +8,7 @@
 | --- | --- | --- |
 | New, with a small `--max-history`, after an import | From a quarter-hour | 72,000 of 84,000, `final` |
 | Six nodes that evict at different paces | From a quarter-hour | 8,165 of 11,165, with nothing owed |
+| With `--max-history 2MiB` | Minutes 7 to 41 of an hour | 9,528 of 18,849, `final` |
 | Calm, with default settings | By region, from 5 past the hour | 107 of 5,107, `owed` for good |
 
 **Cause.** A replica cut an hour into quarters if the hour outweighed its minutes, and no older minute was held. That is a guess both ways.
@@ -35,7 +36,7 @@ A window of the last eight days that has time which the replica has dropped whol
 
 **Left.** A window on whole hours inside a day of over eight days ago whose hours have been evicted is `final`, with `missing_epochs`. Only the process that dropped some time whole knows of that.
 
-**Tests.** `faults/window_evicted_test.go`, and `settle.TestADayWhoseFirstHoursWereDroppedIsOwed`.
+**Tests.** `faults/window_gaps_test.go`, and `settle.TestADayWhoseFirstHoursWereDroppedIsOwed`.
 
 **Cost.** A read loads the heads of an hour's minutes once more if it has a part of that hour, the hour outweighs them, and the read has calendar bounds or the hour has dated writes.
 Choosing the rows among the 4,200 of a full shard took 2.1 to 3.0 ms against 1.7 to 2.4, in two runs each.
