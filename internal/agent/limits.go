@@ -171,10 +171,11 @@ func (l *ledgerLog) save(ledger *limit.Ledger) error {
 	return cmp.Or(l.err, syncErr)
 }
 
-// restampLedger has the ledger's folder name the keys that are now in use.
+// restampLedger has the ledger's folder name the keys that are now in use. That is urgent: a rotation's next step may drop the old ones.
 func (a *Agent) restampLedger() {
 	if gate := a.limits.gate.Load(); gate != nil {
 		outdate(gate.Ledger.Unsaved)
+		outdate(gate.Ledger.Urgent)
 	}
 }
 

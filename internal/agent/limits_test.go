@@ -2,6 +2,7 @@ package agent
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"peerstat/internal/base/calendar"
@@ -42,4 +43,17 @@ func TestALedgerKeepsWhatIsSpentBeforeAndAfterARewrite(t *testing.T) {
 			t.Errorf("the key that was %s has its quota again", key)
 		}
 	}
+}
+
+// A script may rotate keys in well under ledgerGap. A folder whose stamp missed the middle steps would pass for another fleet's.
+func TestALedgerIsStampedAtOnceWhenKeysChange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, gate := &Agent{}, gateWithQuota()
+		a.limits.gate.Store(gate)
+		began := time.Now()
+		a.restampLedger()
+		if a.limits.awaitChange(&gate.Ledger, false); time.Since(began) > urgentGap {
+			t.Errorf("the next save is after %v", time.Since(began))
+		}
+	})
 }

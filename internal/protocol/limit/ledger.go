@@ -62,6 +62,8 @@ type account struct {
 	standing
 	// held is use that this node has yet to pass on or book. seen is what it knows to have been used, with its own admissions.
 	held, seen float64
+	// beyond is what a root has yet to add to least, while some of that has been lost.
+	beyond float64
 	// quota is the last that the key was counted against, or zero.
 	quota float64
 	// isNews is set if the standing has risen, and the root may not know.
@@ -212,6 +214,17 @@ func (l *Ledger) hold(s Subject, quota, use float64) {
 	})
 }
 
+// noteAdmitted gives a root a key's admissions of an epoch, whose use it has been handed. If least is still well above all the
+// use that it has, the rest has been lost with an earlier root, or is out of reach. So least then rises by the admissions.
+func (l *Ledger) noteAdmitted(s Subject, quota, admitted float64) {
+	sh := l.shardOf(s)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if a := sh.accounts[s]; a != nil && a.least < quota && a.least-a.booked-a.held > (quota-a.least)*2/slack {
+		a.beyond, a.quota = a.beyond+admitted, quota
+	}
+}
+
 // merge takes a peer's postings, and returns those that were new. With isNews they are marked for the root.
 func (l *Ledger) merge(postings []posting, isNews bool) (risen []posting) {
 	for _, p := range postings {
@@ -251,11 +264,11 @@ func (l *Ledger) release(share float64, isListed func(Subject) bool, give func(s
 func (l *Ledger) publish(mayBook bool, isListed func(Subject) bool) (changes []posting, omitted int) {
 	post := func(sh *shard, s Subject, a *account) {
 		sum := a.booked + a.held
-		to := standing{least: sum}
+		to := standing{least: max(sum, a.least+a.beyond)}
 		if mayBook {
-			to = standing{booked: sum}
+			to.booked = sum
 		}
-		if a.waited = 0; l.raise(sh, s, a, to) {
+		if a.waited, a.beyond = 0, 0; l.raise(sh, s, a, to) {
 			a.isNews, a.held = true, sum-a.booked
 			signal(l.Urgent)
 		} else if !a.isShared() {
@@ -265,8 +278,11 @@ func (l *Ledger) publish(mayBook bool, isListed func(Subject) bool) (changes []p
 	var due []weighed
 	l.each(func(sh *shard, s Subject, a *account) {
 		more, left := a.booked+a.held-a.known(), a.quota-a.known()
+		if a.beyond > 0 {
+			more = max(more, a.beyond)
+		}
 		switch {
-		case a.held == 0 || more <= 0 && !mayBook || more > 0 && more < left/slack && !isListed(s):
+		case a.held+a.beyond == 0 || more <= 0 && !mayBook || more > 0 && more < left/slack && !isListed(s):
 		case more >= left && left > 0 || a.isNews || !a.isShared() && sh.shared >= shardKeys:
 			post(sh, s, a)
 		default:

@@ -28,6 +28,8 @@ type Host struct {
 	Link *link.Endpoint
 	// Giver returns the peer that brought the newest total, unless this node made that.
 	Giver func() (link.Peer, bool)
+	// Senior returns a peer above this node that has the same total, if this node made it and another did too.
+	Senior func() (link.Peer, bool)
 	// Contact returns any live peer.
 	Contact func() (link.Peer, bool)
 	// Alone reports whether the node is a network by itself, and Stopping whether its process is about to end.

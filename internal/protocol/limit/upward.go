@@ -18,7 +18,7 @@ import (
 const (
 	// A leaf reports after leafWait, when the total has gone on. A parent gathers its children's reports for gatherWait.
 	leafWait, gatherWait = 0.01, 0.025
-	// A root decides once all have reported, or after rootWait. If many have not, it waits until lastWait.
+	// A root decides once all have reported, or after rootWait. If many have not, or some were as slow in the last round, it waits until lastWait at most.
 	rootWait, lastWait = 0.15, 0.3
 	// A root that decides later than lateRoot has been paused.
 	lateRoot = 0.5
@@ -50,13 +50,16 @@ type upward struct {
 	// isDue is set if those are to be reported to the parent, which happens no earlier than flushAt.
 	isDue   bool
 	flushAt time.Duration
-	// parent has had the node's last report of this epoch. isReleased is set once the ledger has given up what is due in it.
+	// parent has had the node's last report of this epoch. isReleased is set once the ledger has given up what is due in it,
+	// and cleared if the node then holds more as a root: it may get a parent again.
 	parent     link.Peer
 	isReleased bool
 	wasParent  bool
 	// calledIn is the last epoch in which the service began or took a report. replicas are those that it has called as a root.
 	calledIn int64
 	replicas []replica
+	// slowest is how long after its answer the node took its last report of this round, and wasSlowest that of the round before.
+	slowest, wasSlowest time.Duration
 	// hasHandedOver is set once a process that is stopping has reported.
 	hasHandedOver bool
 
@@ -91,6 +94,7 @@ func (s *Service) closeEpoch(open int64) {
 	s.open = open
 	u.own, u.isCollected, u.versions, u.parent, u.isReleased = s.gate.close(), false, nil, link.Peer{}, false
 	u.wasParent, u.flushAt = len(s.down.children) > 0, 0
+	u.slowest, u.wasSlowest = 0, u.slowest
 	maps.DeleteFunc(u.receipts, func(_ receipt, epoch int64) bool {
 		return s.Epochs.Close(epoch)+takeWait+2*ackWait < s.Now.Wall || epoch > open
 	})
@@ -177,6 +181,15 @@ func (s *Service) collectUsual() {
 
 func (s *Service) isListed(subject Subject) bool { return s.list.find(subject) != nil }
 
+// upstream returns whom the node reports to, unless it is the root. Of two nodes that have made the same total only one may be,
+// or each would book use onto the same sums. If lists stop coming, as when each takes the other for it, both decide again.
+func (s *Service) upstream() (link.Peer, bool) {
+	if peer, ok := s.Giver(); ok || s.list.epoch < s.side.Epoch-listedEpochs {
+		return peer, ok
+	}
+	return s.Senior()
+}
+
 // stepRound reports to the peer that brought the total, or decides if there is none.
 func (s *Service) stepRound() time.Duration {
 	u, now := &s.up, s.Now.Mono
@@ -185,7 +198,7 @@ func (s *Service) stepRound() time.Duration {
 			u.flushAt = s.sideAt + s.part(gatherWait)
 		}
 	}
-	parent, hasParent := s.Giver()
+	parent, hasParent := s.upstream()
 	// Only a report brings the list, so a node that has changed trees sends one.
 	hasMoved := hasParent && !parent.Is(u.parent) && (s.list.epoch < s.side.Epoch || s.list.nodes <= s.side.Counted/2)
 	if hasParent && u.isReleased && !u.isDue && !hasMoved || !hasParent && s.list.epoch >= s.side.Epoch && !u.isDue {
@@ -306,15 +319,18 @@ func (s *Service) takeReport(from link.Sender, r *wire.Reader) error {
 	if m.epoch == s.open-1 {
 		u.versions = u.versions.plus(m.versions...)
 		s.adopt(from.Peer, m.has)
+		if s.isAnswered() {
+			u.slowest = s.Now.Mono - s.sideAt
+		}
 	}
-	_, hasParent := s.Giver()
+	_, hasParent := s.upstream()
 	for _, row := range m.rows {
 		if m.epoch != s.open-1 {
 			row.count = row.aged()
 		}
 		if row.owed > 0 && (!hasParent || !s.isAnswered()) { // It may stay here for a while.
 			s.gate.Ledger.hold(row.Subject, row.amount, row.owed)
-			row.owed = 0
+			row.owed, u.isReleased = 0, false
 		}
 		s.heap(row.Subject, row.count)
 	}
@@ -331,6 +347,7 @@ func (s *Service) stepRoot() time.Duration {
 	u, side := &s.up, s.side
 	if u.isDue {
 		s.holdPile()
+		u.isReleased = false
 	}
 	u.isDue, u.news = false, nil
 	// A side that has only just lost most of the fleet is often back by the next epoch. So the list stands, and the counts are carried.
@@ -340,7 +357,7 @@ func (s *Service) stepRoot() time.Duration {
 	if s.list.epoch >= side.Epoch || isJustCut || isCatchingUp || !s.takesPart() {
 		return clock.Never
 	}
-	reports, wait := u.versions.nodes(), max(s.part(rootWait), min(leastRootWait, s.part(lastWait)))
+	reports, wait := u.versions.nodes(), max(s.part(rootWait), min(max(leastRootWait, u.wasSlowest+s.part(rootWait)/3), s.part(lastWait)))
 	heard := s.list.heardOf(reports, side)
 	switch {
 	case s.down.isBehind || heard < nearlyAll:
@@ -354,6 +371,11 @@ func (s *Service) stepRoot() time.Duration {
 	s.holdPile()
 	ledger := &s.gate.Ledger
 	ledger.expire(s.closedAt())
+	for subject, c := range u.pile {
+		if subject.isQuota() {
+			ledger.noteAdmitted(subject, c.amount, c.admitted)
+		}
+	}
 	next := nextList(s.list, u.pile, reports, side, s.Epochs.Length, ledger.used)
 	// Use that is added to an old sum is lost when a newer one comes. So a root that may lack the majority's last ledger
 	// books nothing in this round, in which its children compare theirs with it.

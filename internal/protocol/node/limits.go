@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/limit"
 	"peerstat/internal/protocol/link"
@@ -45,7 +46,7 @@ func (n *Node) startLimits() {
 	}
 	n.limits = limit.NewService(limit.Host{
 		Name: n.cfg.Name, Boot: n.boot, Epochs: n.epochs, Now: &n.now, Link: n.link,
-		Giver: n.giver, Contact: n.contacts.Any, Alone: n.contacts.Alone, Stopping: n.exit.Stopping,
+		Giver: n.giver, Senior: n.senior, Contact: n.contacts.Any, Alone: n.contacts.Alone, Stopping: n.exit.Stopping,
 		Problem: func(code, message string) {
 			if message == "" {
 				n.withdraw(code)
@@ -65,13 +66,23 @@ func (n *Node) giver() (link.Peer, bool) {
 	return link.Peer{}, false
 }
 
+func (n *Node) senior() (link.Peer, bool) {
+	if lister, ok := n.engine.(engine.Lister); ok {
+		return lister.Senior()
+	}
+	return link.Peer{}, false
+}
+
 func (n *Node) answerLimits(a Answer) {
 	if n.limits == nil || a.Total == nil || a.Final {
 		return
 	}
+	// Nodes that are known to have stopped admit nothing, and their traffic has gone to the others.
+	present := a.Total.Counted + a.Total.Idle
+	running := max(a.Expected-n.members.StoppedBefore(a.Total), present)
 	n.limits.Answered(limit.Side{
-		Epoch: a.Epoch, Counted: a.Total.Counted + a.Total.Idle, Expected: a.Expected, Majority: n.members.IsMajority(a.Total),
-		Partial: a.Status == Partial || float64(a.Total.Cut()) > cutShare*float64(a.Expected),
+		Epoch: a.Epoch, Counted: present, Expected: running, Majority: n.members.IsMajority(a.Total),
+		Partial: !total.NearlyAll(present, running) || float64(min(a.Total.Cut(), running-present)) > cutShare*float64(running),
 	})
 }
 
