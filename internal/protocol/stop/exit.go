@@ -38,7 +38,7 @@ type exit struct {
 	forGood bool
 	// stopping is set from finishing on: the node takes no more readings.
 	stopping bool
-	// silent is set from lingering on, which began at silentAt: the engine sends and takes nothing.
+	// silent is set from lingering on: the engine sends and takes nothing. silentAt is when it began to linger, if it did.
 	silent   bool
 	silentAt time.Duration
 	// unannounced is set if the node leaves, and could not say so.
@@ -258,7 +258,8 @@ func (m *Machine) Step() time.Duration {
 		if !finished {
 			return next
 		}
-		if x.phase = sayingGoodbye; m.now.Mono >= x.doneAt { // Otherwise those of its lingering are still on their way.
+		// A stranger that the engine probed now would get no goodbye, and wait for this node as for one that stays.
+		if x.phase, x.silent = sayingGoodbye, true; m.now.Mono >= x.doneAt { // Otherwise those of its lingering are still on their way.
 			m.sayGoodbye()
 		} else {
 			m.nameUnheard()
