@@ -26,7 +26,8 @@ The fleet's hours were never cut at all. An end inside a quarter was rounded inw
 
 An hour that has changed within 20 s may only be ahead of its minutes, so it causes no cut and no refusal unless the replica has evicted there.
 A window with a bound on a quarter-hour inside a day whose hours have been evicted is refused too.
-A window of the last eight days that has time which the replica has dropped whole is owed. Before the fleet's first epoch, it had passed for a time with no writes.
+A window of the last eight days is not `final` if the replica has dropped some of its hours whole, or minutes before their hour was made. Before the fleet's first epoch, that had passed for a time with no writes.
+The first form of this fix left out those minutes, and a tester got a `final` 1,200 of 2,700.
 
 | Other option | Why not |
 | --- | --- |
@@ -36,7 +37,7 @@ A window of the last eight days that has time which the replica has dropped whol
 
 **Left.** A window on whole hours inside a day of over eight days ago whose hours have been evicted is `final`, with `missing_epochs`. Only the process that dropped some time whole knows of that.
 
-**Tests.** `faults/window_gaps_test.go`, and `settle.TestADayWhoseFirstHoursWereDroppedIsOwed`.
+**Tests.** `faults/window_gaps_test.go`, and `settle/expire_test.go`.
 
 **Cost.** A read loads the heads of an hour's minutes once more if it has a part of that hour, the hour outweighs them, and the read has calendar bounds or the hour has dated writes.
 Choosing the rows among the 4,200 of a full shard took 2.1 to 3.0 ms against 1.7 to 2.4, in two runs each.

@@ -55,6 +55,8 @@ type stretch struct{ from, to int64 }
 
 func (a stretch) overlap(b stretch) stretch { return stretch{max(a.from, b.from), min(a.to, b.to)} }
 
+func (a stretch) meets(b stretch) bool { return max(a.from, b.from) < min(a.to, b.to) }
+
 func quarterAt(start int64) stretch { return stretch{start, start + quarterSeconds} }
 
 // wanted returns the part of a stretch that the query asks for.
@@ -136,7 +138,7 @@ func (q Query) shortQuarters(hour Row, k kept) (short []stretch) {
 	return short
 }
 
-// gap is a quarter in which a stream's minutes are short of one of its hours, or a time that has been dropped whole.
+// gap is a quarter in which a stream's minutes are short of one of its hours.
 type gap struct {
 	stretch
 	hour Key
@@ -197,13 +199,7 @@ func (q Query) fillGaps(index []entry, stands map[Key]bool, amountsOf func(Row) 
 		}
 		left = append(left, unfilled...)
 	}
-	left = slices.DeleteFunc(left, func(g gap) bool { return g.hour.Booked == 0 || stands[q.stream(g.hour, Hour)] && g.to <= q.To })
-	// Before the fleet began, dropped time would pass for time with no writes. Its floor rises a little before its rows go.
-	isHeld := func(e entry) bool { return e.Span >= Hour && e.Start < q.dropped.to && q.dropped.from < e.End() }
-	if q.hasEpochs(q.wanted(q.dropped)) && !slices.ContainsFunc(index, isHeld) {
-		left = append(left, gap{q.dropped, Key{Source: Source{Level: Fleet, MetricShard: q.Shard.MetricShard}}})
-	}
-	return left, nil
+	return slices.DeleteFunc(left, func(g gap) bool { return g.hour.Booked == 0 || stands[q.stream(g.hour, Hour)] && g.to <= q.To }), nil
 }
 
 // cutsEvictedHours reports whether a query that is to be exact has a part of a day, whose hours may have been evicted there.

@@ -47,7 +47,6 @@ func TestADayGrowsByLateWritesAfterItsFirstHoursWereDropped(t *testing.T) {
 			want = append(want, uint32(len(f.written)))
 			f.nodes[1].writeLateTo(whole.Start+c.hour*hourSeconds, 2)
 		}
-		slices.Sort(want)
 		f.run(healsWithin)
 		if got := f.nodes[0].window(whole.Start, whole.End()); len(want) == int(c.writes) || !slices.Equal(got, want) {
 			t.Errorf("%+v: the day has %v; want %v", c, got, want)
@@ -62,12 +61,37 @@ func TestADayThatCannotGrowOutlastsItsFirstHours(t *testing.T) {
 	}
 }
 
-func TestADayWhoseFirstHoursWereDroppedIsOwed(t *testing.T) {
-	f, whole := halfADayTooMuch(t, false)
-	if got := f.nodes[0].window(whole.Start, whole.End()); !slices.Contains(got, owed) {
-		t.Errorf("the day passes for whole with %v", got)
+// mayBeFinal reports whether nothing in a read of the history forbids that.
+func (n *testNode) mayBeFinal(from, to int64) bool {
+	n.fleet.t.Helper()
+	rows, err := n.read(Query{Shard: TopShard(0), From: from, To: to})
+	if err != nil || len(rows) == 0 {
+		n.fleet.t.Fatalf("it reads %v (%v)", rows, err)
 	}
-	if got := f.nodes[0].window(whole.End()-3*hourSeconds, whole.End()); !slices.Equal(got, []uint32{21, 22, 23}) {
-		t.Errorf("its last hours have %v", got)
+	return !AnyOneSided(rows)
+}
+
+func TestADayWhoseFirstHoursWereDroppedIsNotFinal(t *testing.T) {
+	f, whole := halfADayTooMuch(t, false)
+	if n := f.nodes[0]; n.mayBeFinal(whole.Start, whole.End()) || !n.mayBeFinal(whole.End()-3*hourSeconds, whole.End()) {
+		t.Error("only its last hours may be final")
+	}
+}
+
+func TestMinutesThatWereDroppedBeforeTheirHourEndedAreNotFinal(t *testing.T) {
+	f, first := newFleet(t, 1, 3), int64(testStart/time.Second)
+	f.run(30 * time.Minute)
+	for i := range int64(60) {
+		f.nodes[i%3].writeLateTo(first+20*i, 2)
+	}
+	if f.run(healsWithin); !f.nodes[0].mayBeFinal(first, first+1200) {
+		t.Fatal("with room, the minutes may not be final")
+	}
+	for _, n := range f.nodes {
+		n.store.Ceiling = n.service.measure(nil).of(readMinutes) * 3 / 4
+	}
+	f.run(2 * healsWithin)
+	if got := f.nodes[0].window(first, first+1200); len(got) == len(f.written) || f.nodes[0].mayBeFinal(first, first+1200) {
+		t.Errorf("%d of %d writes may be final", len(got), len(f.written))
 	}
 }

@@ -62,8 +62,6 @@ type Query struct {
 	expiredTo int64
 	// The replica has evicted its minutes up to evictedTo. Those from recentFrom on are the last to go.
 	evictedTo, recentFrom int64
-	// dropped is the time that could still grow, and of which it has evicted even the hours.
-	dropped stretch
 	// leading and epochs are the Service's.
 	leading map[Key]time.Duration
 	epochs  clock.Epochs
@@ -230,9 +228,9 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 	q.youngFrom = max(int64((s.Now.Wall-recentFor-time.Hour)/time.Second), s.room.floors[readMinutes])
 	q.expiredTo, q.recentFrom = int64((s.Now.Wall-MinutesFor)/time.Second), int64((s.Now.Wall-recentFor)/time.Second)
 	q.evictedTo, q.leading, q.epochs = s.room.floors[readMinutes], maps.Clone(s.leading), s.Epochs
+	isShort := q.Step != Verbatim && q.Shard.Level != Cluster && s.hasDropped(stretch{q.From, q.To})
 	var subtotals map[Key]subtotal
 	if q.Shard.Level == History {
-		q.dropped = stretch{s.closedDays(), max(s.room.floors[readHours], s.room.floors[monthEnds])}
 		subtotals = maps.Clone(s.subtotals.held)
 	}
 	var rows []Row
@@ -243,7 +241,7 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 		rows, missed, err = q.answer(index, subtotals, store, figures)
 	}, func() {
 		s.missed(missed)
-		done(setOneSided(rows, isOneSided), err)
+		done(setOneSided(rows, isOneSided || isShort), err)
 	})
 }
 
