@@ -19,12 +19,15 @@ A majority still sets floors, judges clocks, finds nodes silent, and lets stoppe
 | Stopped nodes depart only in a quorum's totals | Built. A scale-in just before a restart of all then stayed `partial` for good. |
 | A quorum need not outnumber silent nodes that newcomers have relieved | Built for the review, and passed 400 schedules. It is unsound by reasoning: such nodes still vote when they return. Cut off two of five, move a third to them, and start two beside the rest. That is now a test. |
 | A quorum outnumbers all that have yet to age out | Sound. But at 2% of crashes in each epoch they are 240% of the living, and no minute is ever final. |
-| **Votes end after 30 epochs, and a quorum need not outnumber nodes that have missed more** | Chosen. By reasoning it bears up to about 3% in each epoch. Lasting nodes of a fleet of up to 64 keep their votes for `--forget-after`, as before. |
+| Votes end after 30 epochs, and a quorum need not outnumber nodes that have missed more | Built, and landed. Our test crashed pods at even gaps. A tester crashed them by chance, and six lost their quorum for good within 100 epochs. So did three beside one pod that kept crashing, and two of three in a deploy. |
+| **Votes end when quorums have gone on without them for a lease, of 3 to 30 epochs by the fleet's size** | Chosen. None of 18 fleets of 6, 10 and 20 lost its quorum in 200 epochs at 2%. |
 | Every restart of a former voter watches for all | Built. A fleet in which some node is always restarting never turned final. |
 | A majority ages nodes out of live answers, and only windows wait | Not built. A side's lower count can win the first census after a heal, and make a false quorum. |
-| Votes end only when a later quorum has gone on without them | Not built. It would spare the second row below. Totals would need the age of their oldest and newest vote, and it still fails if a newcomer brings the later roster. A proof needs numbered sets of voters. |
 
-Reading found one more way in. Two of five that gain 27 newcomers have 90% of the fleet that they know, as a fleet that starts has. So a voter that has lost half of its quorum begins the watch, and newcomers take that over.
+A lease that short cannot run by the clock, or any outage would end all votes. So a voter that has been in no quorum for its lease is *dormant*. A total has their number, the age of their oldest vote, and that of the latest quorum which any of its nodes has seen. They count if those are less than a lease apart.
+Nodes that crash together have saved their votes up to a minute apart, so each takes the time from its write log.
+
+Reading found one more way in. Two of five that gain 27 newcomers have 90% of the fleet that they know, as a fleet that starts has. So a node that has lost half of its last quorum's voters begins the watch, and newcomers take that over.
 
 A node whose `--forget-after` is longer than its peers' said `awaited` after they had given it up. Its label now has its setting, and it ages by the longer. In a large fleet its neighbours fetch that label in the third silent epoch, and pass it on. An overloaded neighbour does not.
 
@@ -32,12 +35,11 @@ A node whose `--forget-after` is longer than its peers' said `awaited` after the
 
 | Event | Needs an operator |
 | --- | --- |
-| Half or more crash at once, and stay away | Yes. Live answers stay `partial` too. |
-| All restart, or have no quorum for as long as votes last, and some node never returns | Yes |
+| Half of the voters are lost within a lease, and some stay away | Yes. Live answers stay `partial` too. |
+| All stop cleanly, or have no quorum for 20 minutes or a longer `--forget-after`, and some node never returns | Yes |
 | Deploys under old or new names, scaling, a restart or power cut from which all return, 2% of crashes in each epoch | No |
 
 The first two look just like the losing side of a cut. After nine epochs the agent reports `no_quorum`, with the `forget` commands that end the wait, and windows name the same nodes.
-Of 100 `settling-ageing` schedules, whose votes last 30 s to two minutes, four now end so. All four had ended by themselves.
 A new process is awaited one epoch later. A label is about 9 bytes longer, and a silent node's entry always has it.
 
 ## The oracle
@@ -48,4 +50,4 @@ It lets the figures of written-off nodes change with no sign, since a live answe
 
 ## What is left
 
-Two totals make a false admission need two changes of side in a row, which is unlikely and not impossible. Votes are counted and not named, so a restored snapshot can vote twice. A false `forget`, or seeds that all start on empty disks, still make two quorums.
+Two totals make a false admission need two changes of side in a row, which is unlikely and not impossible. Votes are counted and not named, so a restored snapshot can vote twice. Nodes that were cut off for under a minute and then crashed take their votes for newer than they are. A proof needs numbered sets of voters. A false `forget`, or seeds that all start on empty disks, still make two quorums.

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -74,18 +75,80 @@ func TestATotalThatCrossesACutAdmitsNobody(t *testing.T) {
 	})
 }
 
-// Two of five are cut off, and still vote when a third joins them. The other two may not leave them out because newcomers have come.
-func TestNewcomersDoNotTakeTheVotesOfSilentNodes(t *testing.T) {
+// Two of five are cut off. A third joins them before or after their votes have ended, and the other two gain newcomers.
+func TestNodesThatChangeSidesMakeNoSecondQuorum(t *testing.T) {
+	testtool.Long(t)
+	waits := map[string]time.Duration{}
+	for wait := 15 * time.Second; wait < 80*time.Second; wait += 7 * time.Second {
+		waits[wait.String()] = wait
+	}
+	each(t, waits, func(t *testing.T, wait time.Duration) {
+		l := openLedger(t, inRegions(t, ordinary, 7), span(5, 7), forgetting(true, 2*time.Minute))
+		heal := l.Cut(scenario.Nodes(3, 4))
+		l.until(l.Now() + wait)
+		heal()
+		l.Cut(scenario.Nodes(2, 3, 4))
+		l.startAll(span(5, 7), scenario.EmptyDisk)
+		l.run(6 * time.Minute)
+		if end := l.minuteAgo(2 * time.Minute); l.judge(0, end).final && l.judge(2, end).final {
+			t.Error("both sides are quorums")
+		}
+	})
+}
+
+// It is cut off after one total, before it votes, and then has nearly all the nodes that it knows of.
+func TestANewcomerThatIsCutOffAndJoinedByManyIsNoQuorum(t *testing.T) {
+	testtool.Long(t)
 	t.Parallel()
-	l := openLedger(t, inRegions(t, ordinary, 7), span(5, 7), forgetting(true, 2*time.Minute))
-	heal := l.Cut(scenario.Nodes(3, 4))
-	l.run(40 * time.Second)
-	heal()
-	l.Cut(scenario.Nodes(2, 3, 4))
-	l.startAll(span(5, 7), scenario.EmptyDisk)
-	l.run(6 * time.Minute)
-	l.wantFinal(0, l.minuteAgo(2*time.Minute), false)
-	l.wantFinal(2, l.minuteAgo(2*time.Minute), true)
+	l := openLedger(t, inRegions(t, ordinary, 32), span(3, 32), forgetting(true, time.Minute))
+	l.Start(3, scenario.EmptyDisk)
+	l.until(l.Close(l.At(l.Now())) + 3*time.Second)
+	l.Cut(scenario.Nodes(0, 1, 2))
+	l.run(30 * time.Second)
+	l.s.Seeds = []int{3}
+	l.startAll(span(4, 32), scenario.EmptyDisk)
+	l.run(5 * time.Minute)
+	l.wantFinal(0, l.minuteAgo(2*time.Minute), true)
+	l.wantFinal(3, l.minuteAgo(2*time.Minute), false)
+}
+
+// None of these loses half of a quorum within a lease.
+func TestSmallFleetsKeepTheirQuorumThroughOneFaultAfterAnother(t *testing.T) {
+	faults := map[string]func(l ledger){
+		"a pod that keeps crashing under new names": func(l ledger) {
+			for m := 3; m < 10; m++ {
+				l.Start(m, scenario.EmptyDisk)
+				l.run(20 * time.Second)
+				l.Kill(m)
+			}
+		},
+		"a crash, and then a deploy": func(l ledger) {
+			l.Kill(2)
+			l.run(50 * time.Second)
+			for m := range 2 {
+				l.halt(m)
+				l.Start(m, scenario.SameDisk)
+				l.run(30 * time.Second)
+			}
+		},
+		"a crash, and then a long cut between the rest": func(l ledger) {
+			l.Kill(2)
+			heal := l.Cut(scenario.Nodes(0))
+			l.run(10 * time.Minute)
+			heal()
+		},
+		"a long power cut that one does not survive": func(l ledger) {
+			crash(l.fleet, span(0, 3))
+			l.run(10 * time.Minute)
+			l.startAll(span(0, 2), scenario.SameDisk)
+		},
+	}
+	each(t, faults, func(t *testing.T, fault func(ledger)) {
+		l := openLedger(t, inRegions(t, ordinary, 10), span(3, 10), forgetting(true, 3*time.Minute))
+		fault(l)
+		l.run(6 * time.Minute)
+		l.wantFinal(0, l.minuteAgo(2*time.Minute), true)
+	})
 }
 
 // That happens while the setting is being changed.
@@ -109,21 +172,26 @@ func TestANodeIsAwaitedForItsOwnForgetAfterIfThatIsLonger(t *testing.T) {
 	})
 }
 
-// In every epoch 2% of the pods crash, and others start. Those that have yet to age out soon outnumber the living.
+// In every epoch 2% of the pods crash by chance, and others start. Those that have yet to age out soon outnumber the living.
 func TestMinutesTurnFinalThoughPodsKeepCrashing(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	const size, crashes = 10, 24
 	l, pods := openLedger(t, inRegions(t, ordinary, size+crashes), span(size, size+crashes), forgetting(true, 15*time.Minute)), span(3, size)
-	before := l.minuteAgo(time.Minute)
-	for next := size; next < size+crashes; next++ {
-		l.Kill(pods[0])
-		l.Start(next, scenario.EmptyDisk)
-		pods = append(pods[1:], next)
-		l.run(5 * l.s.Epoch)
-		l.wantFinal(0, before, true)
+	random, before := rand.New(rand.NewPCG(*seed, 2)), l.minuteAgo(0)
+	for next := size; next < size+crashes; l.run(l.s.Epoch) {
+		for i := range pods {
+			if random.Float64() < 0.02*size/float64(len(pods)) && next < size+crashes { // The seeds are spared.
+				l.Kill(pods[i])
+				l.Start(next, scenario.EmptyDisk)
+				pods[i], next = next, next+1
+			}
+		}
 	}
-	l.wantFinal(0, l.minuteAgo(18*time.Minute), true)
+	l.run(time.Minute) // A new process marks its sums as one-sided.
+	l.wantFinal(0, before, true)
+	l.run(17 * time.Minute)
+	l.wantFinal(0, l.minuteAgo(2*time.Minute), true)
 }
 
 func TestOrdinaryChangesToAFleetNeedNoOperator(t *testing.T) {

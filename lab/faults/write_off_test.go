@@ -334,7 +334,7 @@ func (w *writers) isAwaited(machine int) (is bool) {
 	return is
 }
 
-// All other nodes crash before they have saved their rosters, so only rows know how one has ended. They are back while they still vote.
+// All other nodes crash before they have saved their rosters, so only rows know how one has ended.
 func TestANodeThatLeftJustBeforeAllCrashedIsNotWrittenOff(t *testing.T) {
 	type end struct {
 		ephemeral  bool
@@ -350,7 +350,7 @@ func TestANodeThatLeftJustBeforeAllCrashedIsNotWrittenOff(t *testing.T) {
 	inEachSize(t, func(t *testing.T, fleet *scenario.Scenario, last int) {
 		within(t, ends, func(t *testing.T, c end) {
 			s := inRegions(t, ordinary, len(fleet.Nodes)-3, 3)
-			w := startForgetting(t, s, c.ephemeral, 4*time.Minute)
+			w := startForgetting(t, s, c.ephemeral, 30*time.Second)
 			w.settle()
 			w.writeFor(time.Minute)
 			others := without(span(0, last+1), 2)
@@ -361,7 +361,7 @@ func TestANodeThatLeftJustBeforeAllCrashedIsNotWrittenOff(t *testing.T) {
 			}
 			w.until(w.Now() + 2*time.Minute)
 			w.startAll(others, scenario.SameDisk)
-			w.expectWrittenOff(w.writeFor(8*time.Minute)-2*time.Minute, 10*time.Minute, c.writtenOff, 0)
+			w.expectWrittenOff(w.writeFor(5*time.Minute)-2*time.Minute, 7*time.Minute, c.writtenOff, 0)
 		})
 	})
 }

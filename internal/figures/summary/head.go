@@ -18,7 +18,13 @@ const (
 	firstCount
 )
 
-const headCounts = 18
+const headCounts = 21
+
+// VoteAges are in epochs, and are 0 for the epoch before the summary's.
+type VoteAges struct {
+	// Lull is the age of the latest quorum that any covered node has seen, and Oldest that of the oldest vote of a dormant one.
+	Lull, Oldest int
+}
 
 // hasTails is the flag of a count that is 1 if the folds' tails and the rankings follow the senders.
 const hasTails = firstCount << 13
@@ -28,7 +34,7 @@ func (h *Head) counts(flags int) [headCounts]int {
 	return [...]int{
 		h.Counted ^ 1, h.Counted ^ h.Feeding, h.Idle, h.SeriesShards, h.Leaving, h.Incomplete, h.Stopping, h.Clones,
 		h.Epochs, int(h.Epoch - h.firstEpoch()), 0, 0, oneIf(h.Strangers), oneIf(flags&hasTails != 0), h.Awaiting, oneIf(h.Dated),
-		h.Provisional, oneIf(h.MissesPeers),
+		h.Provisional, oneIf(h.MissesPeers), h.Dormant, h.Votes.Lull, h.Votes.Oldest,
 	}
 }
 
@@ -71,8 +77,8 @@ func readHead(r *wire.Reader) (h Head, flags int) {
 		h.FirstEpoch = h.Epoch - int64(c[9])
 	}
 	h.Strangers, h.Awaiting, h.Dated, h.Provisional, h.MissesPeers = c[12] != 0, c[14], c[15] != 0, c[16], c[17] != 0
-	h.Fingerprint = r.Uint64()
-	if max(h.Counted+h.Idle, h.Clones, h.SeriesShards, h.Awaiting) > MaxNodes || max(h.Leaving, h.Stopping, h.Provisional) > h.Counted+h.Idle ||
+	h.Dormant, h.Votes, h.Fingerprint = c[18], VoteAges{c[19], c[20]}, r.Uint64()
+	if max(h.Counted+h.Idle, h.Clones, h.SeriesShards, h.Awaiting) > MaxNodes || max(h.Leaving, h.Stopping, h.Provisional) > h.Counted+h.Idle || h.Dormant > h.Provisional ||
 		max(h.Feeding, h.Incomplete) > h.mostNodes() || h.Epochs > min(c[9]+1, maxEpochs) {
 		r.Fail("counts contradict each other")
 	}

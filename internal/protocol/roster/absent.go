@@ -278,6 +278,15 @@ func (r *Roster) ForgetStop(id ident.ID, epoch int64) {
 	}
 }
 
+// ForgetFormer is ForgetNode for the id that this node's folder had, if a peer that was away has brought it back as running.
+func (r *Roster) ForgetFormer(id ident.ID, epoch int64) {
+	if h := r.copyOf(r.shardOf(id)); h != nil {
+		if e, found := h.get(roll.KeyOf(id, true)); found && e.state == up && e.stamp < r.started() {
+			r.ForgetNode(Member{ID: id, entry: e}, epoch)
+		}
+	}
+}
+
 // IsAwaited reports whether windows wait for a node that an answer lacks.
 func (m Member) IsAwaited() bool {
 	return m.State != Left && (!m.entry.hasStopped() || m.entry.isAwaitedStop())

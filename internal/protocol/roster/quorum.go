@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 )
 
@@ -21,25 +22,36 @@ import (
 //
 // So a side that is no quorum never becomes one by waiting or by growing. It takes the absent nodes, or an operator who forgets them.
 //
-// A process votes once two quorums in a row have counted it. It loses the vote when it stops cleanly, or when no quorum has
-// counted it for its lease. A quorum's voters outnumber the absent nodes that may still vote.
-// A fleet that starts, or has just grown tenfold, has too few voters for that. It needs nearly all its nodes, and no sign that voters run elsewhere.
+// A process votes once two quorums in a row have counted it. It loses the vote when it stops cleanly, or when quorums have gone on
+// without it for its lease. A quorum is a majority whose voters outnumber the absent nodes that may still vote.
+// A voter that has not been in a quorum for its lease cannot tell whether any has gone on. It is dormant, and counts only beside nodes that know of none.
+// A fleet that starts, or has just grown tenfold, has too few voters. It needs nearly all its nodes, and no sign that voters run elsewhere.
 
-// A vote lasts until its node may have aged out. But where nodes come and go, those that have yet to age out can outnumber the living.
-// So a short lease ends after voteEpochs, and such a fleet keeps its quorum while it loses fewer nodes in that time than it has.
-const voteEpochs = 30
+const (
+	// A fleet keeps its quorum while it loses under half of its voters within a lease. A small one does that by chance,
+	// and in a large one it may take long for a total to reach most nodes. So the lease grows with the fleet, from shortLease to longLease epochs.
+	shortLease, longLease, nodesPerLeaseEpoch = 3, 30, 16
+	// The state of a process that has crashed was saved up to savedWithin before.
+	savedWithin = 70 * time.Second
+	// never is the age of a quorum that a node has not seen.
+	never = 1 << 20
+)
 
-// lease is short unless all peers have this node's label, and that says that its disk lasts.
-func (r *Roster) lease() time.Duration {
-	if r.isSmall && !r.host.Label.Ephemeral {
-		return r.SilentFor()
-	}
-	return min(r.SilentFor(), voteEpochs*r.host.Epochs.Length)
+func (r *Roster) leaseAmong(nodes int) int {
+	return min(max(nodes/nodesPerLeaseEpoch, shortLease), longLease, r.silentEpochs())
 }
 
-// isVoteless reports whether so many quorums have lacked a node that its lease has ended.
-func (e *entry) isVoteless() bool {
-	return e.state == up && e.missed > voteEpochs && (e.label == nil || e.label.Ephemeral)
+// votelessAfter returns how many quorums must lack a node for its lease to have ended, even if the fleet was twice as large then.
+func (r *Roster) votelessAfter() int32 { return int32(r.leaseAmong(2*r.Running())) + 1 }
+
+// voteless returns how many of a copy's expected nodes have lost their votes in an epoch. Those of earlier releases keep theirs until they age out.
+func (r *Roster) voteless(h *held, epoch int64) (nodes int) {
+	after := r.votelessAfter()
+	for i := range h.entries {
+		e := &h.entries[i]
+		nodes += oneIf(e.state == up && e.since < h.closeOf(epoch) && max(e.missed, h.absentFor) >= after && (e.label == nil || e.label.ForgetAfter > 0))
+	}
+	return nodes
 }
 
 // Vote is what a process leaves to the next on its disk.
@@ -54,9 +66,10 @@ type Vote struct {
 // voter is this process's part in quorums.
 type voter struct {
 	isVoter bool
-	// at is Vote's At, and among how many voters that quorum had.
+	// at is Vote's At, and lease is in epochs. among is how many voters the last quorum had that the process has seen.
 	at    time.Duration
 	among int
+	lease int
 	// proposedIn is the last epoch in which a quorum counted the process before it voted.
 	proposedIn int64
 	watch      watch
@@ -76,18 +89,22 @@ type watch struct {
 // IsQuorum reports whether a total's nodes are the one side that may act for the fleet.
 func (r *Roster) IsQuorum(t *total.Total) bool {
 	present, running := t.Counted+t.Idle, r.MayBeRunning(t)
-	// A shard's report may be older than the return of a node that has no vote.
-	voteless := max(r.view(t).fleet.Voteless-t.Provisional-t.Idle, 0)
+	voters, voteless := r.votersIn(t), r.view(t).fleet.Voteless
+	if !r.isSmall { // A shard's report may be older than the return of a node that has no vote.
+		voteless = max(voteless-(present-voters), 0)
+	}
 	switch {
-	case r.Unsure:
+	case r.Unsure || !r.IsMajority(t):
 		return false
-	case votersIn(t) > max(running-present-voteless, 0):
+	case voters > max(running-present-voteless, 0):
 		return true
 	}
 	return total.NearlyAll(present, running+r.StoppedBefore(t)-voteless) && (present >= running || !t.MissesPeers)
 }
 
-func votersIn(t *total.Total) int { return t.Counted - t.Provisional }
+func (r *Roster) votersIn(t *total.Total) int {
+	return t.Counted - t.Provisional + t.Dormant*oneIf(t.Votes.Oldest-t.Votes.Lull < max(r.voter.lease, shortLease))
+}
 
 // Attend takes a majority's total that has this process, and reports whether that renews its place in the quorum.
 // It takes two to admit a process, because a node that changes sides can carry its peers' part of one total across a cut.
@@ -103,18 +120,42 @@ func (r *Roster) Attend(t *total.Total) (isRenewed bool) {
 		v.proposedIn = max(v.proposedIn, t.Epoch)
 		return false
 	}
-	v.isVoter, v.at, v.among, v.watch = true, r.host.Epochs.Open(t.Epoch), votersIn(t), watch{}
+	v.isVoter, v.at, v.lease, v.watch = true, r.host.Epochs.Open(t.Epoch), r.leaseAmong(r.Running()), watch{}
 	return true
 }
 
-// Ballot returns what the node's summary of an epoch that closes now says: whether it votes, and whether its watch goes on.
-func (r *Roster) Ballot() (isVoter, missesPeers bool) {
+// Cast puts the process's vote into the head of its summary of itself. No vote lasts for long, since an operator may have forgotten its node.
+func (r *Roster) Cast(own *summary.Head) {
 	v := &r.voter
-	if v.isVoter && r.host.Now.Wall >= v.at+r.lease() {
-		v.isVoter, v.proposedIn = false, 0
-		r.beginWatch()
+	if v.isVoter && r.host.Now.Wall >= v.at+max(r.SilentFor(), DefaultForgetAfter) {
+		r.loseVote()
 	}
-	return v.isVoter, v.watch.since != 0
+	own.MissesPeers, own.Votes.Lull = v.watch.since != 0, r.ageOf(max(r.decided, r.votedIn()), own.Epoch)
+	switch age := r.ageOf(r.votedIn(), own.Epoch); {
+	case own.Counted == 0:
+	case !v.isVoter:
+		own.Provisional = 1
+	case age >= v.lease:
+		own.Provisional, own.Dormant, own.Votes.Oldest = 1, 1, age
+	}
+}
+
+func (r *Roster) votedIn() int64 { return r.host.Epochs.At(r.voter.at) }
+
+// ageOf returns the age of one epoch in the summaries of another.
+func (r *Roster) ageOf(then, now int64) int { return int(min(max(now-1-then, 0), never)) }
+
+func (r *Roster) loseVote() {
+	r.voter.isVoter, r.voter.proposedIn = false, 0
+	r.beginWatch()
+}
+
+// RanUntil takes the last epoch in the write log. Nodes that crash together have saved their votes at different times, and must not seem to have left one by one.
+func (r *Roster) RanUntil(epoch int64) {
+	v, at := &r.voter, r.host.Epochs.Open(epoch-1)
+	if v.isVoter && v.at < at && at <= min(v.at+savedWithin, r.host.Now.Wall) {
+		v.at = at
+	}
 }
 
 // Vote returns what to save. A process that has begun to stop has given up its vote.
@@ -125,17 +166,20 @@ func (r *Roster) Vote(isStopping bool) Vote {
 
 // RestoreVote follows Restore.
 func (r *Roster) RestoreVote(saved Vote) {
-	r.voter = voter{isVoter: saved.IsVoter, at: saved.At, among: r.Running()}
+	r.voter = voter{isVoter: saved.IsVoter, at: saved.At, among: r.Running() * oneIf(saved.IsVoter), lease: r.leaseAmong(r.Running())}
 	if saved.MustWatch && !saved.IsVoter {
 		r.beginWatch()
 	}
 }
 
-// noteNoQuorum takes the last total of an epoch if that is no quorum's. A voter that has lost half of the others begins
-// to watch for them, or enough newcomers around it would pass for a fleet that starts.
-func (r *Roster) noteNoQuorum(t *total.Total) {
-	if v := &r.voter; v.isVoter && 2*votersIn(t) <= v.among {
-		v.among = -1
+// decide takes the last total of an epoch. A process that has lost half of its last quorum's voters begins to watch for them,
+// or enough newcomers around it would pass for a fleet that starts.
+func (r *Roster) decide(t *total.Total) {
+	switch v, voters := &r.voter, r.votersIn(t); {
+	case r.IsQuorum(t):
+		r.decided, v.among = t.Epoch, voters
+	case v.among > 0 && 2*voters <= v.among:
+		v.among = 0
 		r.beginWatch()
 	}
 }
@@ -151,6 +195,9 @@ func (r *Roster) beginWatch() {
 // hear takes a total, once its rolls and its census have been taken. The watch ends when every node has been heard,
 // or has stopped, left, aged out or been forgotten.
 func (r *Roster) hear(v *view) {
+	if t, self := v.total, &r.voter; self.isVoter && r.ageOf(r.votedIn(), t.Epoch)-t.Votes.Lull >= self.lease {
+		r.loseVote()
+	}
 	w := &r.voter.watch
 	if w.since == 0 {
 		return

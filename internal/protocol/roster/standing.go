@@ -156,7 +156,6 @@ func (b *shard) tally(epoch int64, sparesFrom time.Duration) tally {
 		}
 		if s.isExpected() {
 			t.fingerprint = (t.fingerprint + int(b.entries[i].key>>1%fingerprints)) % fingerprints
-			t.voteless += oneIf(b.entries[i].isVoteless())
 		}
 		t.expected, t.departed = t.expected+oneIf(s.isExpected()), t.departed+oneIf(s == hasDeparted)
 		t.stopped, t.relieved, t.replaced = t.stopped+oneIf(s == hasStopped), t.relieved+oneIf(s == isRelieved), t.replaced+oneIf(s == isReplaced)
