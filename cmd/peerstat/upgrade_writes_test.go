@@ -169,7 +169,7 @@ func TestNoWriteIsLostOrDoubledByAnUpgrade(t *testing.T) {
 func TestOldAgentsCallNoShortWindowFinalDuringAnUpgrade(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Limit(t, "During an upgrade, old agents call windows final without the new ones' writes", "an old agent has a final minute", func(t *testing.T) {
+	known.Bug(t, "During an upgrade, old agents call windows final without the new ones' writes", "an old agent has a final minute", func(t *testing.T) {
 		f := newUpgradingFleet(t, "ac96335f", 6)
 		f.feed(time.Now())
 		time.Sleep(40 * time.Second) // so that the old release has made rows and sums

@@ -12,7 +12,7 @@ import (
 // Its clock stops at 0.62 s ahead, where datagrams still pass.
 func TestAClockThatHasDriftedOffConfirmsNoWrite(t *testing.T) {
 	t.Parallel()
-	known.Limit(t, "A clock that drifts off stays counted for up to three epochs", `it confirms a write`, func(t *testing.T) {
+	known.Bug(t, "A clock that drifts off stays counted for up to three epochs", `it confirms a write`, func(t *testing.T) {
 		const off, rate = 5, 5 * ms
 		for phase := range 5 {
 			f := unfed(t, 6)

@@ -295,7 +295,7 @@ func TestAMinuteKeepsTheLabelsOfBothViews(t *testing.T) {
 
 func TestAMinuteKeepsWhatAnAnswerCountedThoughItsRowIsLost(t *testing.T) {
 	t.Parallel()
-	known.Limit(t, "A minute can lack writes that a live answer counted", `the minute has 5000`, func(t *testing.T) {
+	known.Bug(t, "A minute can lack writes that a live answer counted", `the minute has 5000`, func(t *testing.T) {
 		s, _ := strandRow(t, 5000)
 		s.Kill(strandedShop)
 		s.afterMinute(3 * time.Minute)

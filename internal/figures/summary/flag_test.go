@@ -58,7 +58,7 @@ func TestARefusedNameIsFlaggedOnlyIfTheNodeHasIt(t *testing.T) {
 }
 
 func TestARefusedNameThatIsNewFlagsTheNode(t *testing.T) {
-	known.Limit(t, "A refused write of a new name leaves no sign in the answer", "after a write of other the node's incomplete is 0", func(t *testing.T) {
+	known.Bug(t, "A refused write of a new name leaves no sign in the answer", "after a write of other the node's incomplete is 0", func(t *testing.T) {
 		refused := &summary.Batch{Refused: []summary.Key{{Kind: summary.Counter, Name: "rare"}}}
 		for later, want := range map[string]int{"other": 1, "rare": 0} {
 			if s := nodeAt(t, 0, epoch, new(summary.Roster), refused, count(plain, later, 3)); s.Incomplete != want {

@@ -71,7 +71,7 @@ func TestABalancedServiceIsFoundAmongManyProcesses(t *testing.T) {
 }
 
 func TestOneStraySenderIsFoundAmongManyProcesses(t *testing.T) {
-	known.Limit(t, "One OTLP process among thousands can count on two agents with no flag", "is not flagged", func(t *testing.T) {
+	known.Bug(t, "One OTLP process among thousands can count on two agents with no flag", "is not flagged", func(t *testing.T) {
 		r := rand.New(rand.NewPCG(5, 6))
 		stray := r.Uint64()
 		fleet := tree{TB: t}.fleet(withSenders(t, r, 1000, 5, func(node int) []uint64 { return []uint64{stray}[:min(max(2-node, 0), 1)] }))

@@ -49,7 +49,7 @@ func TestACrashAmidARequestThatIsLoggedInPartsDoublesNone(t *testing.T) {
 }
 
 func TestADeltaThatIsRepeatedAfterTheLossOfTheLogCountsOnce(t *testing.T) {
-	known.Limit(t, "A retry counts twice if its first try cannot be known", "14 for 7", func(t *testing.T) {
+	known.Bug(t, "A retry counts twice if its first try cannot be known", "14 for 7", func(t *testing.T) {
 		r := newRig()
 		log, body := &books{Sink: r.sink}, []byte(request("a", metric("n", "sum", 1, point(18, 18, `"asInt": 7`))))
 		for range 2 {

@@ -250,7 +250,7 @@ func TestTheTableAndTheMarksOfTheLastReleaseAreRead(t *testing.T) {
 func TestARetryCountsOnceWhereverItsFirstTryIs(t *testing.T) {
 	for name, isCutOff := range map[string]bool{"in a log that returns": false, "across a cut": true} {
 		t.Run(name, func(t *testing.T) {
-			known.Limit(t, "A retry counts twice if its first try cannot be known", "the write counts 2 times", func(t *testing.T) {
+			known.Bug(t, "A retry counts twice if its first try cannot be known", "the write counts 2 times", func(t *testing.T) {
 				h, named := newHost(t), own.Feeder{ID: "f", Sequence: 1}
 				h.settle()
 				first, snapshot := h.disk, h.disk.Clone()

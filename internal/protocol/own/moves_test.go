@@ -119,7 +119,7 @@ func TestAPossibleCloneCostsItsOriginalNoPosition(t *testing.T) {
 }
 
 func TestAPositionIsNotGivenOnceAnotherIDHasReadOnWithoutTheFolder(t *testing.T) {
-	known.Limit(t, "A log counts twice if a change of name or region is made and undone on another folder", `it goes on from "old"`, func(t *testing.T) {
+	known.Bug(t, "A log counts twice if a change of name or region is made and undone on another folder", `it goes on from "old"`, func(t *testing.T) {
 		h, old := changed(t, func(h *host) { h.name, h.disk = "b", new(disktest.Disk) })
 		h.disk = old
 		h.start(false)
@@ -148,7 +148,7 @@ func TestAPositionOutlastsARenameAcrossARebootInAContainer(t *testing.T) {
 }
 
 func TestAPositionIsNotGivenOnceAnotherIDHasReadOnOnAnUnknownMachine(t *testing.T) {
-	known.Limit(t, "A log counts twice if a change of name or region is made and undone on another folder", `it goes on from "old"`, func(t *testing.T) {
+	known.Bug(t, "A log counts twice if a change of name or region is made and undone on another folder", `it goes on from "old"`, func(t *testing.T) {
 		for _, isEmpty := range []bool{false, true} {
 			h, old := changed(t, toAnUnknownMachine)
 			if h.disk = old; isEmpty {

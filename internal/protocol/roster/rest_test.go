@@ -153,7 +153,7 @@ func TestASiteThatWasTakenForNewLosesItsSecondPlace(t *testing.T) {
 }
 
 func TestASiteLosesItsSecondPlaceBesideANewcomer(t *testing.T) {
-	known.Limit(t, "Among over 64 regions, sites can be expected twice", "503 are expected", func(t *testing.T) {
+	known.Bug(t, "Among over 64 regions, sites can be expected twice", "503 are expected", func(t *testing.T) {
 		g := newMaker(501, 2)
 		g.fleet.Lacking, g.fleet.Held = 1, 1
 		g.fleet.Fingerprint = (int(ident.RegionOf("fra")) + int(ident.RegionOf("old"))) % fingerprints

@@ -25,7 +25,7 @@ func TestANodeThatPagedAloneAndLostItsDiskIsResolved(t *testing.T) {
 }
 
 func TestEachSetOfRulesHasASenderInALargeFleet(t *testing.T) {
-	known.Limit(t, "Past the ceilings of alerts, a page can be late or lost", "heard of 8 sets", func(t *testing.T) {
+	known.Bug(t, "Past the ceilings of alerts, a page can be late or lost", "heard of 8 sets", func(t *testing.T) {
 		w := newWorld(t, 300)
 		w.each(func(m *machine) { m.use(new(Config)) })
 		for i, m := range w.machines[:summary.MaxLots+1] {
@@ -41,7 +41,7 @@ func TestEachSetOfRulesHasASenderInALargeFleet(t *testing.T) {
 }
 
 func TestManyPendingAlertsOutliveAllTheirSenders(t *testing.T) {
-	known.Limit(t, "Past the ceilings of alerts, a page can be late or lost", `\d+ of 600 have fired`, func(t *testing.T) {
+	known.Bug(t, "Past the ceilings of alerts, a page can be late or lost", `\d+ of 600 have fired`, func(t *testing.T) {
 		w, routes := newWorld(t, 9), make([]string, 600)
 		for i := range routes {
 			routes[i] = fmt.Sprint("/", i)
