@@ -27,6 +27,8 @@ A majority still sets floors, judges clocks, finds nodes silent, and lets stoppe
 A lease that short cannot run by the clock, or any outage would end all votes. So a voter that has been in no quorum for its lease is *dormant*. A total has their number, the age of their oldest vote, and that of the latest quorum which any of its nodes has seen. They count if those are less than a lease apart.
 Nodes that crash together have saved their votes up to a minute apart, so each takes the time from its write log.
 
+Pods that crash in their third epoch, one in each, still outnumbered four steady nodes. So a new node is on trial for two epochs, in which one miss ends its vote. And a total that has no voter and lacks nobody admits its nodes at once, or such a fleet would never have had a quorum.
+
 Reading found one more way in. Two of five that gain 27 newcomers have 90% of the fleet that they know, as a fleet that starts has. So a node that has lost half of its last quorum's voters begins the watch, and newcomers take that over.
 
 A node whose `--forget-after` is longer than its peers' said `awaited` after they had given it up. Its label now has its setting, and it ages by the longer. In a large fleet its neighbours fetch that label in the third silent epoch, and pass it on. An overloaded neighbour does not.

@@ -185,14 +185,19 @@ func (s settledCheck) checkWaits(who string, w Window) {
 	}
 }
 
-// hasLostHalf reports whether no answer of some epoch counted over half of the fleet. If a node is gone too, that may take an operator.
+// hasLostHalf reports whether half of the processes that the fleet began with have ended without leaving their votes on a disk that came back.
+// If a node is gone too, that may take an operator. No cut or outage of a schedule is long enough to end a vote.
 func (s settledCheck) hasLostHalf() bool {
-	for epoch := s.s.Warmup; epoch <= s.s.Calendar().At(s.s.Settlement.Calm); epoch++ {
-		if !slices.ContainsFunc(slices.Concat(s.newEpochCheck(epoch).answers...), func(a Answer) bool { return a.Figures != nil && 2*a.Figures.Counted > a.Expected }) {
-			return true
+	founders, lost := 0, 0
+	for _, p := range s.rec.Processes {
+		if p.Started > s.s.Launch.To {
+			continue
+		}
+		if founders++; !diskSurvives(s.rec, p) || hasMoved(s.s, p) || slices.ContainsFunc(s.rec.Processes, func(o *Process) bool { return o.Node == p.Node && o.Quitting > 0 }) {
+			lost++
 		}
 	}
-	return false
+	return 2*lost >= founders
 }
 
 // checkWaitsEnd tests that a window which was read after the time for healing waits for none but the nodes that are awaited.
@@ -207,7 +212,7 @@ func (s settledCheck) checkWaitsEnd(who string, w Window, a *Audit) {
 	var awaited []Name
 	for _, p := range s.losses.vanished {
 		if !hasAged || !plan.Ephemeral {
-			awaited = append(awaited, s.nameOf(p))
+			awaited = append(awaited, s.nameOf(p), Name{Region: s.nameOf(p).Region}) // It may have been the only node to cover that.
 		}
 	}
 	for _, p := range s.rec.Processes {

@@ -30,14 +30,16 @@ func TestTheSmallerSideOfACutStaysNoQuorumAsItGrows(t *testing.T) {
 	type growth struct {
 		ephemeral bool
 		nodes     int
+		after     time.Duration
 	}
-	each(t, map[string]growth{"lasting": {false, 8}, "ephemeral": {true, 8}, "tenfold": {true, 34}}, func(t *testing.T, c growth) {
+	const later = 30 * time.Second
+	each(t, map[string]growth{"lasting": {false, 8, later}, "ephemeral": {true, 8, later}, "tenfold": {true, 34, later}, "tenfold at once": {true, 34, 0}}, func(t *testing.T, c growth) {
 		if c.nodes > 8 {
 			testtool.Long(t)
 		}
 		l := openLedger(t, inRegions(t, ordinary, c.nodes), span(5, c.nodes), forgetting(c.ephemeral, time.Minute))
 		l.Cut(scenario.Nodes(2, 3, 4))
-		l.run(30 * time.Second)
+		l.run(c.after)
 		l.startAll(span(5, c.nodes), scenario.EmptyDisk)
 		l.run(5 * time.Minute)
 		l.wantFinal(2, l.minuteAgo(2*time.Minute), c.ephemeral)
@@ -136,6 +138,12 @@ func TestSmallFleetsKeepTheirQuorumThroughOneFaultAfterAnother(t *testing.T) {
 			heal := l.Cut(scenario.Nodes(0))
 			l.run(10 * time.Minute)
 			heal()
+		},
+		"a crash, and later a restart of the rest": func(l ledger) {
+			l.Kill(2)
+			l.run(time.Minute)
+			l.halt(0, 1)
+			l.startAll(span(0, 2), scenario.SameDisk)
 		},
 		"a long power cut that one does not survive": func(l ledger) {
 			crash(l.fleet, span(0, 3))

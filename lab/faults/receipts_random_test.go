@@ -262,8 +262,7 @@ func (u *turmoil) wantWaitsToEnd(first time.Duration, gone []int) {
 		for tries := 0; !v.final && tries < 2*len(gone); tries++ {
 			for _, name := range v.waitingFor {
 				if region, node, _ := strings.Cut(name, "/"); slices.Contains(names, name) {
-					u.tell("#%d forgets %s", reader, name)
-					u.operate(reader, region, 0, strings.Fields(node))
+					u.tell("#%d forgets %s: %v", reader, name, u.operate(reader, region, 0, strings.Fields(node)))
 				}
 			}
 			u.run(time.Minute)

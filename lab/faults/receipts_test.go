@@ -16,6 +16,7 @@ import (
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/past"
+	"peerstat/internal/testtool"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -172,15 +173,14 @@ func (f *fleet) obeyNoQuorum(machine int) (commands []string) {
 		for _, command := range forgetCommand.FindAllStringSubmatch(p.Message, -1) {
 			keep, _ := strconv.Atoi(command[2]) // It is zero if there is none.
 			commands = append(commands, command[0])
-			f.operate(machine, command[1], keep, strings.Fields(command[3]))
+			testtool.Must(f.t, f.operate(machine, command[1], keep, strings.Fields(command[3])))
 		}
 	}
 	return commands
 }
 
 // operate forgets some nodes of a region, or if none is named, all but so many.
-func (f *fleet) operate(machine int, region string, keep int, names []string) {
-	f.t.Helper()
+func (f *fleet) operate(machine int, region string, keep int, names []string) error {
 	var result *error
 	f.With(machine, func(n *node.Node, now clock.Time) {
 		if len(names) == 0 {
@@ -192,7 +192,5 @@ func (f *fleet) operate(machine int, region string, keep int, names []string) {
 	for result == nil {
 		f.until(f.Now() + 50*ms)
 	}
-	if *result != nil {
-		f.t.Errorf("at %v, #%d cannot forget %v of %s: %v", f.Now(), machine, names, region, *result)
-	}
+	return *result
 }

@@ -31,6 +31,8 @@ const (
 	// A fleet keeps its quorum while it loses under half of its voters within a lease. A small one does that by chance,
 	// and in a large one it may take long for a total to reach most nodes. So the lease grows with the fleet, from shortLease to longLease epochs.
 	shortLease, longLease, nodesPerLeaseEpoch = 3, 30, 16
+	// For trialEpochs after its first, a new node loses its vote with the first total that it misses. So nodes that keep crashing take few votes along.
+	trialEpochs = 2
 	// The state of a process that has crashed was saved up to savedWithin before.
 	savedWithin = 70 * time.Second
 	// never is the age of a quorum that a node has not seen.
@@ -44,12 +46,18 @@ func (r *Roster) leaseAmong(nodes int) int {
 // votelessAfter returns how many quorums must lack a node for its lease to have ended, even if the fleet was twice as large then.
 func (r *Roster) votelessAfter() int32 { return int32(r.leaseAmong(2*r.Running())) + 1 }
 
-// voteless returns how many of a copy's expected nodes have lost their votes in an epoch. Those of earlier releases keep theirs until they age out.
+// isVoteless reports whether a node is expected, and has lost its vote. One of an earlier release keeps that until it ages out.
+func (r *Roster) isVoteless(h *held, e *entry) bool {
+	missed := max(e.missed, h.absentFor)
+	if e.state != up || missed < 2 || e.label != nil && e.label.ForgetAfter == 0 { // A mere majority can give the first miss.
+		return false
+	}
+	return missed >= r.votelessAfter() || e.missed >= 2 && e.basis == firstStart && h.epochOf(e.stamp) <= h.firstEpoch(e)+trialEpochs
+}
+
 func (r *Roster) voteless(h *held, epoch int64) (nodes int) {
-	after := r.votelessAfter()
 	for i := range h.entries {
-		e := &h.entries[i]
-		nodes += oneIf(e.state == up && e.since < h.closeOf(epoch) && max(e.missed, h.absentFor) >= after && (e.label == nil || e.label.ForgetAfter > 0))
+		nodes += oneIf(r.isVoteless(h, &h.entries[i]) && h.entries[i].since < h.closeOf(epoch))
 	}
 	return nodes
 }
@@ -73,8 +81,8 @@ type voter struct {
 	// proposedIn is the last epoch in which a quorum counted the process before it voted.
 	proposedIn int64
 	watch      watch
-	// hasWatched is set once the process has begun a watch.
-	hasWatched bool
+	// hasWatched is set once the process has begun a watch, and isOld if an earlier one on its disk has voted.
+	hasWatched, isOld bool
 }
 
 // watch is what a node that has lost its quorum has yet to hear of the fleet. The nodes that it remembers as running may have run on without it.
@@ -88,18 +96,23 @@ type watch struct {
 
 // IsQuorum reports whether a total's nodes are the one side that may act for the fleet.
 func (r *Roster) IsQuorum(t *total.Total) bool {
-	present, running := t.Counted+t.Idle, r.MayBeRunning(t)
-	voters, voteless := r.votersIn(t), r.view(t).fleet.Voteless
-	if !r.isSmall { // A shard's report may be older than the return of a node that has no vote.
-		voteless = max(voteless-(present-voters), 0)
-	}
+	present, absent := t.Counted+t.Idle, r.absentVoters(t)
 	switch {
 	case r.Unsure || !r.IsMajority(t):
 		return false
-	case voters > max(running-present-voteless, 0):
+	case r.votersIn(t) > absent:
 		return true
 	}
-	return total.NearlyAll(present, running+r.StoppedBefore(t)-voteless) && (present >= running || !t.MissesPeers)
+	return total.NearlyAll(present, present+absent+r.StoppedBefore(t)) && (absent == 0 || !t.MissesPeers)
+}
+
+// absentVoters returns how many nodes that a total lacks may be running, and may vote.
+func (r *Roster) absentVoters(t *total.Total) int {
+	present, voteless := t.Counted+t.Idle, r.view(t).fleet.Voteless
+	if !r.isSmall { // A shard's report may be older than the return of a node that has no vote.
+		voteless = max(voteless-(present-r.votersIn(t)), 0)
+	}
+	return max(r.MayBeRunning(t)-present-voteless, 0)
 }
 
 func (r *Roster) votersIn(t *total.Total) int {
@@ -120,14 +133,23 @@ func (r *Roster) Attend(t *total.Total) (isRenewed bool) {
 		v.proposedIn = max(v.proposedIn, t.Epoch)
 		return false
 	}
-	v.isVoter, v.at, v.lease, v.watch = true, r.host.Epochs.Open(t.Epoch), r.leaseAmong(r.Running()), watch{}
+	r.renewVote(t.Epoch)
 	return true
+}
+
+func (r *Roster) renewVote(epoch int64) {
+	v := &r.voter
+	v.isVoter, v.at, v.lease, v.watch = true, r.host.Epochs.Open(epoch), r.leaseAmong(r.Running()), watch{}
+}
+
+func (r *Roster) isOnTrial() bool {
+	return !r.voter.isOld && r.votedIn() <= r.host.Epochs.At(r.started())+trialEpochs
 }
 
 // Cast puts the process's vote into the head of its summary of itself. No vote lasts for long, since an operator may have forgotten its node.
 func (r *Roster) Cast(own *summary.Head) {
 	v := &r.voter
-	if v.isVoter && r.host.Now.Wall >= v.at+max(r.SilentFor(), DefaultForgetAfter) {
+	if v.isVoter && (r.host.Now.Wall >= v.at+max(r.SilentFor(), DefaultForgetAfter) || r.isOnTrial() && r.ageOf(r.votedIn(), own.Epoch) > 0) {
 		r.loseVote()
 	}
 	own.MissesPeers, own.Votes.Lull = v.watch.since != 0, r.ageOf(max(r.decided, r.votedIn()), own.Epoch)
@@ -161,12 +183,12 @@ func (r *Roster) RanUntil(epoch int64) {
 // Vote returns what to save. A process that has begun to stop has given up its vote.
 func (r *Roster) Vote(isStopping bool) Vote {
 	v := &r.voter
-	return Vote{IsVoter: v.isVoter && !isStopping, MustWatch: v.isVoter || v.proposedIn != 0 || v.watch.since != 0, At: v.at}
+	return Vote{IsVoter: v.isVoter && !isStopping && !r.isOnTrial(), MustWatch: v.isVoter || v.proposedIn != 0 || v.watch.since != 0, At: v.at}
 }
 
 // RestoreVote follows Restore.
 func (r *Roster) RestoreVote(saved Vote) {
-	r.voter = voter{isVoter: saved.IsVoter, at: saved.At, among: r.Running() * oneIf(saved.IsVoter), lease: r.leaseAmong(r.Running())}
+	r.voter = voter{isVoter: saved.IsVoter, at: saved.At, isOld: saved.At != 0, among: r.Running() * oneIf(saved.IsVoter), lease: r.leaseAmong(r.Running())}
 	if saved.MustWatch && !saved.IsVoter {
 		r.beginWatch()
 	}
@@ -176,11 +198,21 @@ func (r *Roster) RestoreVote(saved Vote) {
 // or enough newcomers around it would pass for a fleet that starts.
 func (r *Roster) decide(t *total.Total) {
 	switch v, voters := &r.voter, r.votersIn(t); {
-	case r.IsQuorum(t):
-		r.decided, v.among = t.Epoch, voters
-	case v.among > 0 && 2*voters <= v.among:
+	case v.among > 0 && 2*voters <= v.among && voters <= r.absentVoters(t) && r.absentVoters(t) > 0:
 		v.among = 0
 		r.beginWatch()
+	case r.IsQuorum(t):
+		r.decided, v.among = t.Epoch, voters
+	}
+}
+
+// found admits the process at once if a total has it, has no voter and lacks nobody. No older voter can have missed such a total.
+func (r *Roster) found(t *total.Total) {
+	hasSelf := func(s *seen) bool {
+		return s.digest == t.Digest && (s.roll.Has(r.ownKey()) || s.roll.Has(r.ownKey()|1))
+	}
+	if !r.voter.isVoter && r.votersIn(t)+r.absentVoters(t)+r.StoppedBefore(t) == 0 && r.IsQuorum(t) && slices.ContainsFunc(r.round(t.Epoch).rolls, hasSelf) {
+		r.renewVote(t.Epoch)
 	}
 }
 
@@ -193,7 +225,7 @@ func (r *Roster) beginWatch() {
 }
 
 // hear takes a total, once its rolls and its census have been taken. The watch ends when every node has been heard,
-// or has stopped, left, aged out or been forgotten.
+// or has stopped, left, lost its vote or been forgotten.
 func (r *Roster) hear(v *view) {
 	if t, self := v.total, &r.voter; self.isVoter && r.ageOf(r.votedIn(), t.Epoch)-t.Votes.Lull >= self.lease {
 		r.loseVote()
@@ -205,9 +237,11 @@ func (r *Roster) hear(v *view) {
 	w.since = min(w.since, r.host.Now.Wall) // The clock may have gone back.
 	w.regions = slices.DeleteFunc(w.regions, func(id uint32) bool {
 		f := r.of(id)
-		return total.NearlyAll(total.RowIn(v.rows, f.Name).Present(), f.Expected-f.Stopped)
+		return total.NearlyAll(total.RowIn(v.rows, f.Name).Present(), f.Expected-f.Stopped-total.CountIn(v.census, f.Name).Voteless)
 	})
-	isUnheard := func(e entry) bool { return e.state == up && e.stamp < w.since && e.key != r.ownKey() }
+	isUnheard := func(e entry) bool {
+		return e.state == up && e.stamp < w.since && e.key != r.ownKey() && !r.isVoteless(r.home, &e)
+	}
 	if len(w.regions) == 0 && !slices.ContainsFunc(r.home.entries, isUnheard) {
 		*w = watch{}
 	}
