@@ -14,11 +14,18 @@ import (
 	"peerstat/lab/sim"
 )
 
-// untilOneFails is the body of a known issue that strikes only some fleets. It tries so many that no change can hide it by luck.
+// searchMargin is how many times more fleets a known issue is sought in before it passes for mended, since any change to the protocol draws them afresh.
+const searchMargin = 5
+
+// untilOneFails is the body of a test of an issue that strikes only some fleets. It tries so many that no change can hide it by luck.
 // Issues that are too rare for that keep one fleet. If one of those begins to pass, look for another before calling it mended.
 func untilOneFails(fleets uint64, run func(t *testing.T, seed uint64)) func(*testing.T) {
 	return func(t *testing.T) {
-		for seed := uint64(0); seed < fleets && !t.Failed(); seed++ {
+		most := fleets
+		if known.IsPlaying() {
+			most *= searchMargin
+		}
+		for seed := uint64(0); seed < most && !t.Failed(); seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) { run(t, seed) })
 		}
 	}
