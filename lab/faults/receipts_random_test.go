@@ -72,6 +72,7 @@ func newTurmoil(t *testing.T, number uint64) *turmoil {
 	u.ledger = openLedger(t, s, span(founders, len(s.Nodes)), func(_ int, cfg *node.Config) {
 		cfg.Ephemeral, cfg.ForgetAfter = u.ephemeral, settings[random.IntN(len(settings))]
 	})
+	u.signsMayLag = true
 	var names []string
 	for m, n := range s.Nodes {
 		names = append(names, fmt.Sprintf("#%d=%s/%s", m, s.RegionName(m), n.Name))
