@@ -49,10 +49,11 @@ func (r *Roster) votelessAfter() int32 { return int32(r.leaseAmong(2*r.Running()
 // isVoteless reports whether a node is expected, and has lost its vote. One of an earlier release keeps that until it ages out.
 func (r *Roster) isVoteless(h *held, e *entry) bool {
 	missed := max(e.missed, h.absentFor)
-	if e.state != up || missed < 2 || e.label != nil && e.label.ForgetAfter == 0 { // A mere majority can give the first miss.
+	if e.state != up || missed == 0 || e.label != nil && e.label.ForgetAfter == 0 {
 		return false
 	}
-	return missed >= r.votelessAfter() || e.missed >= 2 && e.basis == firstStart && h.epochOf(e.stamp) <= h.firstEpoch(e)+trialEpochs
+	wasOnTrial := e.isSilent() && e.basis == firstStart && h.epochOf(e.counted) <= h.firstEpoch(e)+trialEpochs
+	return missed >= r.votelessAfter() || wasOnTrial && r.decided > h.epochOf(e.stamp) // A mere majority can give the first miss.
 }
 
 func (r *Roster) voteless(h *held, epoch int64) (nodes int) {
@@ -81,8 +82,8 @@ type voter struct {
 	// proposedIn is the last epoch in which a quorum counted the process before it voted.
 	proposedIn int64
 	watch      watch
-	// hasWatched is set once the process has begun a watch, and isOld if an earlier one on its disk has voted.
-	hasWatched, isOld bool
+	// hasWatched is set once the process has begun a watch.
+	hasWatched bool
 }
 
 // watch is what a node that has lost its quorum has yet to hear of the fleet. The nodes that it remembers as running may have run on without it.
@@ -109,14 +110,19 @@ func (r *Roster) IsQuorum(t *total.Total) bool {
 // absentVoters returns how many nodes that a total lacks may be running, and may vote.
 func (r *Roster) absentVoters(t *total.Total) int {
 	present, voteless := t.Counted+t.Idle, r.view(t).fleet.Voteless
-	if !r.isSmall { // A shard's report may be older than the return of a node that has no vote.
+	// A shard's report may be older than the return of a node that has no vote. That one sits out, or is dormant, or watches.
+	if !r.isSmall && t.MissesPeers {
 		voteless = max(voteless-(present-r.votersIn(t)), 0)
+	} else if !r.isSmall {
+		voteless = max(voteless-t.Idle-t.Dormant+r.dormantVoters(t), 0)
 	}
 	return max(r.MayBeRunning(t)-present-voteless, 0)
 }
 
-func (r *Roster) votersIn(t *total.Total) int {
-	return t.Counted - t.Provisional + t.Dormant*oneIf(t.Votes.Oldest-t.Votes.Lull < max(r.voter.lease, shortLease))
+func (r *Roster) votersIn(t *total.Total) int { return t.Counted - t.Provisional + r.dormantVoters(t) }
+
+func (r *Roster) dormantVoters(t *total.Total) int {
+	return t.Dormant * oneIf(t.Votes.Oldest-t.Votes.Lull < max(r.voter.lease, shortLease))
 }
 
 // Attend takes a majority's total that has this process, and reports whether that renews its place in the quorum.
@@ -143,7 +149,8 @@ func (r *Roster) renewVote(epoch int64) {
 }
 
 func (r *Roster) isOnTrial() bool {
-	return !r.voter.isOld && r.votedIn() <= r.host.Epochs.At(r.started())+trialEpochs
+	own, found := r.home.get(r.ownKey())
+	return !found || r.votedIn() <= r.home.firstEpoch(&own)+trialEpochs
 }
 
 // Cast puts the process's vote into the head of its summary of itself. No vote lasts for long, since an operator may have forgotten its node.
@@ -183,12 +190,12 @@ func (r *Roster) RanUntil(epoch int64) {
 // Vote returns what to save. A process that has begun to stop has given up its vote.
 func (r *Roster) Vote(isStopping bool) Vote {
 	v := &r.voter
-	return Vote{IsVoter: v.isVoter && !isStopping && !r.isOnTrial(), MustWatch: v.isVoter || v.proposedIn != 0 || v.watch.since != 0, At: v.at}
+	return Vote{IsVoter: v.isVoter && !isStopping, MustWatch: v.isVoter || v.proposedIn != 0 || v.watch.since != 0, At: v.at}
 }
 
 // RestoreVote follows Restore.
 func (r *Roster) RestoreVote(saved Vote) {
-	r.voter = voter{isVoter: saved.IsVoter, at: saved.At, isOld: saved.At != 0, among: r.Running() * oneIf(saved.IsVoter), lease: r.leaseAmong(r.Running())}
+	r.voter = voter{isVoter: saved.IsVoter, at: saved.At, among: r.Running() * oneIf(saved.IsVoter), lease: r.leaseAmong(r.Running())}
 	if saved.MustWatch && !saved.IsVoter {
 		r.beginWatch()
 	}
