@@ -69,6 +69,8 @@ Two lines cannot be read by themselves. `CLIENT - - x [DATE]` has the user `- x`
 
 A follower learns from the lines before its position. In a new log or a pipe, such a name in the very first line is still misread by number, and the first plain line then flags that. Names are right either way.
 
+That choice was wrong: a log's format can change, and then the numbers moved with no flag. [What replaced it](bugs/custom-formats-whose-words-moved.md) reads such a line as further columns, and uses the other lines only to flag it.
+
 A server's other messages are known by a list of their beginnings. Passing over every line that is no request's was rejected: one request quoted in an application's log would silence the rest.
 
 `BenchmarkLines`, in ns a line, the least and the median of 41 alternating runs on a busy virtual machine:

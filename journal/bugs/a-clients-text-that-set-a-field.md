@@ -8,4 +8,4 @@
 
 **Tests.** `logfeed.TestNoTextOfAClientChangesAnotherField` puts random text, escaped as each server does, in every place that a client fills. `logfeed.TestTheLogsOfRealServersAgreeWithTheirClients` has three more requests.
 
-**Cost.** A key between the user and the date no longer replaces a column.
+**Cost.** A key between the user and the date no longer replaces a column. This fix [broke custom formats](custom-formats-whose-words-moved.md), and was then narrowed.

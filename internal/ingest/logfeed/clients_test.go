@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -72,10 +73,13 @@ func TestAnOddRequestCountsByNameAndByNumber(t *testing.T) {
 		}
 		both := []string{"204:1x0", want}
 		slices.Sort(both)
-		for _, got := range []string{requestsIn(t, "status", "bytes", plain, line), requestsIn(t, status, bytes, plain, line)} {
-			if got != strings.Join(both, " ") {
-				t.Errorf("after a plain line, %s gives %s, want %s", line, got, both)
-			}
+		byName := strings.Join(both, " ")
+		byNumber := byName
+		if strings.Contains(line, "ann x - y") || strings.Contains(line, "- - bytes=") { // It may as well have further columns.
+			byNumber = "204:1x0 flagged"
+		}
+		if named, numbered := requestsIn(t, "status", "bytes", plain, line), requestsIn(t, status, bytes, plain, line); named != byName || numbered != byNumber {
+			t.Errorf("after a plain line, %s gives %s and %s, want %s and %s", line, named, numbered, byName, byNumber)
 		}
 	}
 }
@@ -112,29 +116,41 @@ func TestNoTextOfAClientChangesAnotherField(t *testing.T) {
 			request := map[bool]string{true: "GET / HTTP/1.1", false: text(nginx)}[isPlain]
 			return "192.0.2.1" + stamp + `"` + request + `" uri="` + text(nginx) + `" status=400 bytes=5 3`
 		}, "status:400 bytes:5 absent: -1:3 9:5"},
-		{func(bool) string {
-			return proxied + "200 5 s=" + text(raw) + proxyTail + "{" + text(haproxy) + `} "GET /f HTTP/1.1" rt=3`
+		{func(isPlain bool) string {
+			return proxied + "200 5 s=" + map[bool]string{true: "a", false: text(raw)}[isPlain] + proxyTail + "{" + text(haproxy) + `} "GET /f HTTP/1.1" rt=3`
 		}, "client:192.0.2.1 server:s1 status:200 bytes:5 termination:---- path:/f rt:3 absent: 10:---- 15:/f"},
 	} {
 		for _, header := range []string{"", "Jan 10 04:19:19 web-1 app[71]: "} {
-			fields, want := map[string]string{}, map[string]string{}
-			for pair := range strings.FieldsSeq(c.want) {
-				if field, value, _ := strings.Cut(pair, ":"); header == "" || field[0] < '0' || field[0] > '9' {
-					fields["f"+field], want["f"+field] = field, value
+			// A user's name or a cookie may look like further columns. A field that those would move or add must then be a fault.
+			for _, mayFail := range []bool{false, true} {
+				fields, want := map[string]string{}, map[string]string{}
+				for pair := range strings.FieldsSeq(c.want) {
+					field, value, _ := strings.Cut(pair, ":")
+					if isNumber := field[0] >= '0' && field[0] <= '9'; (header == "" || !isNumber) && mayFail == (isNumber || field == "absent") {
+						fields["f"+field], want["f"+field] = field, value
+					}
 				}
-			}
-			r, err := NewReader(Config{LabelFields: fields, Metrics: []Metric{{CountLines: "n"}}})
-			testtool.Must(t, err)
-			for i := range 5000 {
-				line := header + c.line(i%3 < 2)
-				err := r.add([]byte(line))
-				if taken, _ := r.take(); err != nil || fmt.Sprint(decode(t, taken)[0].Labels) != fmt.Sprint(want) {
-					t.Fatalf("%q gives %s, %v; want %v", line, taken, err, want)
+				fields["status"], want["status"] = "status", map[bool]string{true: "400", false: "200"}[strings.Contains(c.want, "status:400")]
+				r, err := NewReader(Config{LabelFields: fields, Metrics: []Metric{{CountLines: "n"}}})
+				testtool.Must(t, err)
+				for i := range 5000 {
+					line := header + c.line(i%3 < 2)
+					err := r.add([]byte(line))
+					taken, _ := r.take()
+					if err != nil && mayFail && mayHaveColumns.MatchString(line) && len(taken) == 0 {
+						continue
+					}
+					if err != nil || fmt.Sprint(decode(t, taken)[0].Labels) != fmt.Sprint(want) {
+						t.Fatalf("%q gives %s, %v; want %v", line, taken, err, want)
+					}
 				}
 			}
 		}
 	}
 }
+
+// mayHaveColumns matches a user's name that begins with a dash and a blank or has a key, and a cookie with a blank.
+var mayHaveColumns = regexp.MustCompile(`1 - (- |[^"]*absent=|.*\\".*absent=).*\] "| s=.*\s.*- ---- `)
 
 func TestAServersOtherMessagesNeitherCountNorFlag(t *testing.T) {
 	for _, c := range []struct {
@@ -220,10 +236,11 @@ func followed(t *testing.T, path string, metric Metric) (_ *Stream, read func())
 func TestAFollowerKnowsTheFormatFromTheLinesBeforeItsFirst(t *testing.T) {
 	path := testtool.File(t, "192.0.2.1 - -"+stamp+`"GET / HTTP/1.1" 200 9`+"\n")
 	s, read := followed(t, path, Metric{Sum: "bytes", Field: "10"})
+	s.startOn(s.log, &place{})           // It goes on from an earlier command.
 	huge := strings.Repeat(`\xFF`, 8000) // as much as nginx takes in each of three fields
-	addLines(t, path, "192.0.2.1 - - x"+stamp+`"GET /`+huge+` HTTP/1.1" 404 5 "`+huge+`" "`+huge+`"`+"\n")
+	addLines(t, path, "192.0.2.1 - - x"+stamp+`"GET / HTTP/1.1" 404 7`+"\n192.0.2.1 - x"+stamp+`"GET /`+huge+` HTTP/1.1" 404 5 "`+huge+`" "`+huge+`"`+"\n")
 	read()
-	if taken, _ := s.lines.take(); s.skipped > 0 || decode(t, taken)[0].Counters["bytes"] != 5 {
+	if taken, _ := s.lines.take(); s.skipped != 1 || decode(t, taken)[0].Counters["bytes"] != 5 {
 		t.Errorf("got %s, and %d skipped", taken, s.skipped)
 	}
 }

@@ -1,42 +1,48 @@
 package logfeed
 
-import "bytes"
+import (
+	"bytes"
+	"unicode/utf8"
+)
 
-const compressed = "the input is compressed; have it written as plain text, as without gzip in nginx's access_log"
+const compressed = "the input has compressed data; have it written as plain text, as without gzip in nginx's access_log"
 
-// compression tells a gzipped input, whose chance line ends would pass for lines, from text.
+// compression tells gzipped data, whose chance line ends would pass for lines, from text.
 type compression struct {
-	// isOn is set from the start of compressed data until there is text again, as after a rotation.
-	isOn bool
+	// hasHeader is set once the input has had gzip's. Until then any line is taken for text.
+	hasHeader bool
+	// wanted is how many more bytes of text will show that the compressed data has ended.
+	wanted int
 }
 
-// note takes the input's next bytes.
+func (c *compression) isOn() bool { return c.wanted > 0 }
+
+// note takes the input's next bytes, before holds takes their lines.
 func (c *compression) note(input []byte) {
 	// gzip's header has no name if a server has written it, and no client can send that zero in a request.
 	const magic, nameless = "\x1f\x8b\x08", "\x1f\x8b\x08\x00"
-	// A few bytes may be anything by chance.
-	const enough = 32
-	switch {
-	case bytes.HasPrefix(input, []byte(magic)) || bytes.Contains(input, []byte(nameless)):
-		c.isOn = !isText(input)
-	case c.isOn && len(input) >= enough:
-		c.isOn = !isText(input)
+	c.hasHeader = c.hasHeader || bytes.HasPrefix(input, []byte(magic)) || bytes.Contains(input, []byte(nameless))
+}
+
+// holds takes the next line, and reports whether it may be part of compressed data.
+func (c *compression) holds(line []byte) bool {
+	// A few bytes may be text by chance.
+	const enough = 8
+	if c.hasHeader && !isText(line) {
+		c.wanted = enough
+	} else {
+		c.wanted = max(c.wanted-len(line), 0)
 	}
+	return c.isOn()
 }
 
-// resume takes the bytes before the place from which a log is read. Only its last ones tell what it is now.
-func (c *compression) resume(before []byte) {
-	c.note(before)
-	c.note(before[max(len(before)-256, 0):])
-}
-
-// isText reports whether control characters are rare. A ninth of compressed data's bytes are such.
-func isText(input []byte) bool {
-	controls := 0
-	for _, c := range input {
-		if c < ' ' && c != '\t' && c != '\n' && c != '\r' && c != '\x1b' {
-			controls++
+// isText reports whether control characters, and bytes that are not UTF-8, are rare. Over half of compressed data's bytes are such.
+func isText(line []byte) bool {
+	odd := 0
+	for _, c := range string(line) {
+		if c == utf8.RuneError || c < ' ' && c != '\t' && c != '\x1b' {
+			odd++
 		}
 	}
-	return controls <= len(input)/64
+	return odd <= len(line)/16
 }

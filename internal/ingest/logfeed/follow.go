@@ -120,17 +120,19 @@ func (s *Stream) startOn(log *follow.Log, at *place) {
 	s.log, s.lines.decoder = log, logline.Decoder{}
 	decoder := &s.lines.decoder
 	before := log.Before(lookBack)
+	s.compression.note(before)
 	for record, tooLong := range new(lineSplitter).lines(before) {
-		if tooLong != nil {
+		if s.compression.holds(record) || tooLong != nil {
 			continue
 		}
 		if times, _ := decoder.Decode(record, &s.lines.line); times > 0 { // The lines that end before this place are not wanted.
 			s.lines.line.NoteFormat()
 		}
 	}
-	s.compression.resume(before)
 	if at != nil {
 		decoder.Expect(at.unfinished)
+	} else { // A new command may be meant for a new format.
+		s.lines.line.ForgetColumns()
 	}
 	s.unsent = s.position(0)
 }

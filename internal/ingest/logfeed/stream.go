@@ -182,18 +182,18 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 		}
 	}
 	s.held = chunk.Held != ""
-	if s.compression.note(chunk.Text); s.compression.isOn {
-		s.doubt()
-		if s.missed != compressed {
-			s.warnf("lines are being missed: %s", compressed)
-		}
-		s.missed = compressed
-		return
+	s.compression.note(chunk.Text)
+	if s.compression.isOn() { // A writer that compresses keeps its next lines in a buffer.
+		s.missCompressed()
 	}
 	read := time.Now()
 	when := timing{minute: chunk.Since.Truncate(time.Minute).UTC()}
 	when.readLate = time.Since(chunk.Since) > parcelSpan+streamStall && !chunk.Since.After(time.Now().Truncate(time.Minute))
 	for line, err := range s.splitter.lines(chunk.Text) {
+		if s.compression.holds(line) {
+			s.missCompressed()
+			continue
+		}
 		if when.readLate {
 			when.minute = minuteOf(line, chunk.Since).UTC()
 		}
@@ -218,6 +218,14 @@ func (s *Stream) take(ctx context.Context, chunk follow.Chunk) {
 		s.doubt()
 		s.name("%v", err)
 	}
+}
+
+func (s *Stream) missCompressed() {
+	s.doubt()
+	if s.missed != compressed {
+		s.warnf("lines are being missed: %s", compressed)
+	}
+	s.missed = compressed
 }
 
 // skip accounts for a fault in the line that was read last.

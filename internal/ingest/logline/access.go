@@ -6,7 +6,7 @@ package logline
 //	HAProxy's HTTP:   CLIENT:PORT [10/Jan/2027:04:19:19.363] FRONTEND BACKEND/SERVER TR/Tw/Tc/Tr/Ta STATUS BYTES COOKIE COOKIE TERMINATION ... {HEADERS} "METHOD PATH PROTOCOL"
 //	HAProxy's TCP:    CLIENT:PORT [10/Jan/2027:04:19:19.375] FRONTEND BACKEND/SERVER Tw/Tc/Tt BYTES TERMINATION ...
 //
-// A client chooses the user, the request, the cookies and the headers. Each is a fixed number of words, and holds no keys.
+// A client chooses the user, the request, the cookies and the headers. No key in those replaces a column.
 
 import (
 	"errors"
@@ -24,8 +24,9 @@ type access struct {
 	anchor int
 	// The server may have written keys in the line's first so many bytes before, and its last so many after. Those begin at the word with the index own.
 	before, after, own int
-	// isGuess is set if words before the date have been taken for further columns, though they may be a user's name.
-	isGuess bool
+	// termination is the index of HAProxy's termination state, if that has been found after the cookies.
+	termination int
+	variable    variable
 	// isCut is set if the line ends inside its request, as when syslog has no room for a long one.
 	isCut bool
 }
@@ -34,27 +35,23 @@ type access struct {
 type format struct {
 	// isAccess is set once a line has had an access log's columns.
 	isAccess bool
-	// hasPlainHead is set once a line has had only two dashes between its client and its date.
-	hasPlainHead bool
+	// plainWords is the length of the variable part in the last line that surely had no further columns there, or zero.
+	// guessedWords is the greatest on which a field has depended before the first such line.
+	plainWords, guessedWords int
 	// requests is by how many the lines with a proper request after the date outnumber those with other quoted text there.
 	requests int
-	// hasGuessed is set once a word has been picked by its number from a line whose head was a guess.
-	hasGuessed bool
 }
 
-var errGuessed = errors.New("it shows that a user's name in the log's first lines was taken for further columns; give fields by name")
-
-// Misread returns a fault, once, if the line shows that earlier ones were read wrongly.
-func (l *Line) Misread() error {
-	if l.format.hasGuessed && l.format.hasPlainHead {
-		l.format.hasGuessed = false
-		return errGuessed
+// NoteFormat learns the log's format from a line that is not wanted, in place of what earlier ones have shown.
+func (l *Line) NoteFormat() {
+	earlier := l.format
+	if l.format = (format{}); !l.isAccess() {
+		l.format = earlier
 	}
-	return nil
 }
 
-// NoteFormat learns from a line that is not wanted how to read the log's later ones.
-func (l *Line) NoteFormat() { l.isAccess() }
+// ForgetColumns keeps only whether the log is an access log.
+func (l *Line) ForgetColumns() { l.format = format{isAccess: l.format.isAccess} }
 
 // isAccess reports whether the line is an access log's.
 func (l *Line) isAccess() bool {
@@ -169,7 +166,7 @@ func (l *Line) named(name string) (text string, found bool, err error) {
 
 // lacksColumn returns a fault if the line is a request's in the common format, which should have had a field that was not found.
 func (l *Line) lacksColumn(name string) error {
-	if name != "status" && name != "bytes" || len(l.words) == 0 || l.access.user == 0 && (!l.format.hasPlainHead || l.access.columns == nil) {
+	if name != "status" && name != "bytes" || len(l.words) == 0 || l.access.user == 0 && (l.format.plainWords == 0 || l.access.columns == nil) {
 		return nil
 	}
 	if _, isHAProxy := l.access.columns["frontend"]; isHAProxy {
@@ -182,6 +179,9 @@ func (l *Line) column(name string) (text string, found bool) {
 	a := &l.access
 	if c, ok := requestColumns[name]; ok && l.request >= 0 {
 		return withoutOrigin(l.words[l.request+c.word]), true
+	}
+	if a.termination > 0 && name == "termination" {
+		return l.words[a.termination], true
 	}
 	if c, ok := a.columns[name]; ok && a.anchor+c.word < len(l.words) {
 		word := l.words[a.anchor+c.word]

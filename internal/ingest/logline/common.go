@@ -2,10 +2,7 @@ package logline
 
 // This file splits the common and combined formats of nginx and Apache.
 
-import (
-	"net/netip"
-	"strings"
-)
+import "strings"
 
 // splitCommon takes a message in two parts, of which the second begins with the date.
 func (l *Line) splitCommon(head, tail string) {
@@ -50,10 +47,13 @@ func (l *Line) isRequestColumn(text, after string) bool {
 		l.format.requests++
 		return true
 	}
+	status, hasUser := statusIn(after), l.access.user > 0
+	if status >= "100" && status < "400" && !strings.Contains(text, " ") { // No server accepts one word for a request.
+		l.format.requests = min(l.format.requests, 0)
+	}
 	if l.format.requests--; l.format.requests >= 0 && !strings.HasPrefix(after, ` "`) {
 		return true
 	}
-	status, hasUser := statusIn(after), l.access.user > 0
 	if status == "" {
 		return false
 	}
@@ -74,11 +74,15 @@ func (l *Line) isRequestColumn(text, after string) bool {
 // splitCommonHead appends the words before the date, and notes the client and the user if they are among them.
 // Servers put neither in quotes, though a user's name may have spaces, and the client may be a list from X-Forwarded-For.
 func (l *Line) splitCommonHead(head string) {
-	a, header := &l.access, len(l.text)-len(l.message)
-	a.before = header + len(head)
-	clients, ident, name := l.cutIdent(head)
-	if clients == "" {
-		l.addWords(head)
+	a, first := &l.access, len(l.words)
+	a.before = len(l.text) - len(l.message) + len(head)
+	clients, name, hasDash := strings.Cut(head, " - ")
+	if !hasDash || clients == "" {
+		// Apache may have asked the client's host for an identity, which is then in the dash's place.
+		if l.addWords(head); len(l.words) == first+3 && !strings.ContainsAny(head, `="[{`) {
+			a.client, a.user = first, first+2
+		}
+		a.variable = variable{words: len(l.words) - first, from: first + 2, mayBeClients: true}
 		return
 	}
 	last := strings.LastIndexByte(clients, ' ')
@@ -86,46 +90,15 @@ func (l *Line) splitCommonHead(head string) {
 		last = strings.LastIndexByte(clients[:last], ' ')
 	}
 	l.addWords(clients[:last+1]) // such as a virtual host
-	a.client, a.user = len(l.words), len(l.words)+2
-	more := ""
-	switch l.format.hasPlainHead = l.format.hasPlainHead || ident == "-" && name == "-"; {
-	case l.format.hasPlainHead:
-		a.before = header + last + 1
-	case ident != "-" || strings.HasPrefix(name, "- "): // The format may have further columns here.
-		name, more, a.isGuess = strings.Cut(name, " ")
+	a.client, a.user, a.before = len(l.words), len(l.words)+2, a.before-len(name)
+	user, more := name, ""
+	if strings.HasPrefix(name, "- ") { // The format may have further columns here.
+		user, more = "-", name[1:]
 	}
-	l.words = append(l.words, clients[last+1:], ident, name)
+	l.words = append(l.words, clients[last+1:], "-", user)
 	l.addWords(more)
-}
-
-// cutIdent divides a head at the client's identity. That is a dash, unless Apache has asked the client's host for it.
-// With no such column, clients is empty.
-func (l *Line) cutIdent(head string) (clients, ident, name string) {
-	if end := strings.IndexByte(head, ' '); end >= 0 && strings.HasPrefix(head[end:], " - ") {
-		return head[:end], "-", head[end+len(" - "):]
+	a.variable = variable{text: name, words: len(l.words) - first, from: first + 2, mayBeClients: name != "-"}
+	if name == "-" {
+		l.format.plainWords = a.variable.words
 	}
-	clients, name, hasDash := strings.Cut(head, " - ")
-	start := 0
-	if host, rest, _ := strings.Cut(head, " "); !isAddress(host) && isAddress(firstWord(rest)) {
-		start = len(host) + 1
-	}
-	client := firstWord(head[start:])
-	ident, user, hasUser := strings.Cut(strings.TrimPrefix(head[start+len(client):], " "), " ")
-	isColumn := ident != "-" && !isAddress(ident) && (l.format.hasPlainHead || !strings.ContainsAny(ident+user, `="[{`))
-	switch {
-	case hasUser && isColumn && (isAddress(client) || !hasDash && !strings.Contains(user, " ")):
-		return head[:start+len(client)], ident, user
-	case hasDash:
-		return clients, "-", name
-	}
-	return "", "", ""
-}
-
-func isAddress(word string) bool {
-	// A word that fails to parse costs an allocation, so the usual ones that would are ruled out first.
-	if colons := strings.Count(word, ":"); colons == 1 || colons == 0 && !fits(word, "0") {
-		return false
-	}
-	_, err := netip.ParseAddr(word)
-	return err == nil
 }

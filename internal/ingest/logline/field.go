@@ -96,7 +96,7 @@ func (l *Line) Text(f *Field) (string, error) {
 	if strings.HasPrefix(text, "/") {
 		text, _, _ = strings.Cut(text, "?")
 	}
-	return text, l.excuse(err)
+	return text, l.excuse(f, err)
 }
 
 func (l *Line) get(f *Field) (string, error) {
@@ -131,6 +131,9 @@ func (l *Line) byKey(key string) (string, error) {
 		return text, err
 	}
 	text, err := l.value(key)
+	if err := l.doubtKey(key, err == nil); err != nil {
+		return "", err
+	}
 	switch {
 	case err == nil:
 	case key == "stream" && l.stream != "":
@@ -170,7 +173,9 @@ func partOf(word string, n int) (part string, found bool) {
 
 func (l *Line) index(f *Field) (int, error) {
 	l.split()
-	l.format.hasGuessed = l.format.hasGuessed || l.access.isGuess && f.word >= l.access.user+1
+	if err := l.doubtNumber(f); err != nil {
+		return 0, err
+	}
 	i := position(f.word, len(l.words))
 	if i < 0 {
 		return 0, fmt.Errorf("it has too few words for the field %s, only %d", f, len(l.words))

@@ -25,15 +25,17 @@ func (l *Line) splitHAProxy(head, tail string) {
 		l.addRequest(request)
 	}
 	l.addWords(rest)
-	l.access = access{columns: columns, client: anchor - 1, anchor: anchor, before: len(l.text) - len(l.message) + len(head), after: len(tail), own: own}
+	a := &l.access
+	a.columns, a.client, a.anchor = columns, anchor-1, anchor
+	a.before, a.after, a.own = len(l.text)-len(l.message)+len(head), len(tail), own
 }
 
 // haproxyColumns returns those of the format that a line's words have from the date on, or nil.
 func haproxyColumns(w []string) map[string]column {
-	switch countTimers(w) {
-	case 5:
+	switch timers := countTimers(w); {
+	case timers == 5 && len(w) > 10:
 		return httpColumns
-	case 3:
+	case timers == 3:
 		return tcpColumns
 	}
 	return nil
@@ -49,22 +51,22 @@ func countTimers(w []string) int {
 
 // addHTTPColumns appends an httplog's words from the date to the captured headers, and returns the rest. It leaves any other text whole.
 func (l *Line) addHTTPColumns(text string) (rest string) {
-	var w [11]string
+	var w [6]string
 	rest = text
-	for i := range 6 {
+	for i := range w {
 		w[i], rest = cutBlank(rest)
 	}
 	end := endOfCookies(rest)
-	if countTimers(w[:]) != 5 || end < 0 {
+	if countTimers(w[:]) != 5 || !isName(w[1]) || !isName(w[2]) || !isAmount(w[4]) || !isAmount(w[5]) || end < 0 {
 		return text
 	}
-	// A response's cookie comes from the server, and has no blanks.
-	between := max(strings.LastIndexByte(rest[:end], ' '), 0)
-	w[6], w[7], rest = rest[:between], strings.TrimPrefix(rest[between:end], " "), rest[end+1:]
-	w[8], rest = cutBlank(rest)
-	w[9], rest = cutBlank(rest)
-	w[10] = firstWord(rest)
-	l.words, rest = append(l.words, w[:]...), rest[len(w[10]):]
+	l.words = append(l.words, w[:]...)
+	l.addCookies(rest[:end])
+	termination, rest := cutBlank(rest[end+1:])
+	connections, rest := cutBlank(rest)
+	queues := firstWord(rest)
+	l.access.termination = len(l.words)
+	l.words, rest = append(l.words, termination, connections, queues), rest[len(queues):]
 	for strings.HasPrefix(rest, " {") {
 		end := strings.IndexByte(rest, '}')
 		if end < 0 { // The line is cut short.
@@ -75,7 +77,27 @@ func (l *Line) addHTTPColumns(text string) (rest string) {
 	return rest
 }
 
-// endOfCookies returns the index of the blank after the two cookies that begin a text, or -1. The three words that follow them
+// isName reports whether a word may be a frontend, or a backend and its server.
+func isName(word string) bool { return word != "" && strings.IndexByte(word, '=') < 0 }
+
+// isAmount reports whether a word may be a status or a size.
+func isAmount(word string) bool { return fits(word, "0") || fits(word, "-0") || fits(word, "+0") }
+
+// addCookies appends the words in the place of the request's cookie and the response's. Each is a dash, or has an equals sign.
+func (l *Line) addCookies(text string) {
+	v, request := &l.access.variable, l.request
+	v.text, v.from = text, len(l.words)
+	l.addWords(text)
+	v.words = len(l.words) - v.from
+	switch blanks := strings.Count(text, " ") + strings.Count(text, "\t"); {
+	case blanks == 1:
+		l.format.plainWords = 2
+	case blanks > 1 && !strings.HasPrefix(text, "- ") && strings.Contains(text, "="):
+		v.mayBeClients, l.request = true, request
+	}
+}
+
+// endOfCookies returns the index of the blank after the cookies or other columns that begin a text, or -1. The three words that follow them
 // come just before the headers or the request. A cookie may imitate that, and those cannot, so the last such place is the true one.
 func endOfCookies(text string) int {
 	if strings.HasPrefix(text, "- - ") && isState(text[len("- - "):]) {

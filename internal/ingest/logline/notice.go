@@ -20,12 +20,11 @@ var notice = regexp.MustCompile(`^(?:` + strings.Join([]string{
 	`(?:Health|Agent) check for (?:backup )?server `,
 	`(?:backend|proxy) \S+ has no server available!`,
 	`(?:Stopping|Paus(?:ing|ed)|Resum(?:ing|ed)|Enabling) (?:frontend|backend|proxy) `,
-	`Connect from \S+ to \S+ \(`,
 }, "|") + `)`)
 
-// excuse returns ErrNotice in place of a fault in a server's message.
-func (l *Line) excuse(fault error) error {
-	if fault != nil && l.isNotice() {
+// excuse returns ErrNotice in place of a fault in a server's message, if the log has requests or the field shows that it will.
+func (l *Line) excuse(f *Field, fault error) error {
+	if fault != nil && l.isNotice() && (l.format.isAccess || f.meansColumn()) {
 		return ErrNotice
 	}
 	return fault

@@ -20,7 +20,7 @@ var (
 // an empty field, a dash, or HAProxy's -1. If unit is not zero, a duration such as 1.5s is given in that unit.
 func (l *Line) Number(f *Field, unit time.Duration) (v float64, found bool, err error) {
 	v, found, err = l.number(f, unit)
-	return v, found, l.excuse(err)
+	return v, found, l.excuse(f, err)
 }
 
 func (l *Line) number(f *Field, unit time.Duration) (v float64, found bool, err error) {

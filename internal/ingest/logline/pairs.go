@@ -41,9 +41,12 @@ func (l *Line) value(key string) (string, error) {
 
 func (l *Line) readPairs() error {
 	l.unread, l.unsure = nil, l.unsure[:0]
-	before, text := "", l.text
+	before, between, text := "", "", l.text
 	if len(l.words) > 0 && l.access.columns != nil {
 		before, text = text[:l.access.before], text[len(text)-l.access.after:]
+		if v := &l.access.variable; !v.mayBeClients || l.format.plainWords == 0 {
+			between = v.text
+		}
 	}
 	// Syslog and container runtimes put a header, with no keys, before the object.
 	header, _, _ := strings.Cut(text, "{")
@@ -60,6 +63,7 @@ func (l *Line) readPairs() error {
 		}
 	}
 	l.pairs, l.unsure = logfmtPairs(l.pairs, l.unsure, before)
+	l.pairs, l.unsure = logfmtPairs(l.pairs, l.unsure, between)
 	l.pairs, l.unsure = logfmtPairs(l.pairs, l.unsure, text)
 	return nil
 }
