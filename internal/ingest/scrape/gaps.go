@@ -10,18 +10,30 @@ import (
 	"peerstat/internal/ingest/growth"
 )
 
+// absence says until when a page is short that lacks a metric, and whether the last one did.
+type absence struct {
+	until    time.Duration
+	hasBegun bool
+}
+
 // missAbsent goes on flagging the metrics of which all has vanished from a page, for as long as a silent OTLP sender is missed.
+// If it was standing still, that time runs from its last growth, since exporters drop what has long been idle.
 // A single series may well have ended, and a new process may make a metric only at its first use.
 func (v *visit) missAbsent(vanished map[summary.Key]bool, mayHaveRestarted bool) {
 	for i, f := range v.page.found {
-		switch key, until := v.page.selectors[i].Key, &v.target.missedUntil[i]; {
+		key, a := v.page.selectors[i].Key, &v.target.absences[i]
+		switch {
+		case v.grown[key] && f.present:
+			a.until = v.now + growth.MaxAge
+		case mayHaveRestarted && !a.hasBegun:
+			a.until = 0
 		case f.present:
-			*until = 0
 		case vanished[key] && !mayHaveRestarted:
-			*until = v.now + growth.MaxAge
-		case v.now < *until:
+			a.until = v.now + growth.MaxAge
+		case v.now < a.until:
 			v.Metric(key).Flag()
 		}
+		a.hasBegun = !f.present
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"peerstat/internal/testtool/known"
 )
 
 // An exporter that cannot reach its backend leaves the backend's metrics out.
@@ -18,7 +20,7 @@ func TestAMetricThatLeavesAPageIsMissedForFiveMinutes(t *testing.T) {
 
 func TestASeriesThatGrewWhileItsPageLackedItFlagsThoseMinutes(t *testing.T) {
 	const other, both = `n{db="a"} 1`, `n{db="a"} 1` + "\n" + `n{db="b"} %d`
-	for _, c := range []struct{ last, back, minutes int }{{110, 900, 4}, {110, 110, 0}, {100, 900, 0}} {
+	for _, c := range []struct{ last, back, minutes int }{{110, 900, 4}, {110, 110, 0}, {100, 900, 4}} {
 		r := newRig(t, "", "n")
 		for _, page := range slices.Concat([]string{fmt.Sprintf(both, 100), fmt.Sprintf(both, c.last)}, slices.Repeat([]string{other}, 18), []string{fmt.Sprintf(both, c.back)}) {
 			r.step(page)
@@ -31,4 +33,17 @@ func TestASeriesThatGrewWhileItsPageLackedItFlagsThoseMinutes(t *testing.T) {
 			t.Errorf("a series that goes from 100 to %d, and is back at %d, flags %d minutes, want %d", c.last, c.back, flagged, c.minutes)
 		}
 	}
+}
+
+func TestAMetricThatStoodStillIsMissedUntilFiveMinutesAfterItGrew(t *testing.T) {
+	start := [][2]string{{"n 100", "counter n=0 incomplete"}, {"n 110", "counter n=10"}}
+	still, gap := [][2]string{{"n 110", "counter n=0"}}, [][2]string{{"up 0", "counter n=0 incomplete"}}
+	script{steps: slices.Concat(start, slices.Repeat(still, 9), slices.Repeat(gap, 20), [][2]string{{"up 0", ""}})}.run(t, newRig(t, "", "n"))
+}
+
+func TestASeriesThatAPageHidesIsMissedAfterItsFirstEpoch(t *testing.T) {
+	known.Bug(t, "A series that a scraped page hides flags only one live answer", `counter n=0"`, func(t *testing.T) {
+		const other, both, missed = `n{db="a"} 1`, `n{db="a"} 1` + "\n" + `n{db="b"} `, "counter n=0 incomplete"
+		script{steps: [][2]string{{both + "100", missed}, {both + "110", "counter n=10"}, {other, missed}, {other, missed}, {both + "140", missed}}}.run(t, newRig(t, "", "n"))
+	})
 }
