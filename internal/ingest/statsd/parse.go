@@ -99,17 +99,18 @@ func (l *line) splitMember(head []byte) bool {
 		l.name, l.values = head[:end], head[end+1:]
 		return true
 	}
-	return isAddress(l.values)
+	// An IPv6 address in the last tag, less its first group, may pass for one too.
+	return isAddress(l.values) && !isAddress(head[bytes.LastIndexByte(l.name, '=')+1:last])
 }
 
 // splitAfterTag takes a line's last number for its only value. It reports false if the last tag then ends in a number that may be a value too.
-// A port is not taken for one, nor is the end of an IPv6 address.
+// Clients pack only a distribution's values. A port is not taken for one, nor is the end of an IPv6 address.
 func (l *line) splitAfterTag(head []byte) bool {
 	last := bytes.LastIndexByte(head, ':')
 	l.name, l.values = head[:last], head[last+1:]
 	value := l.name[bytes.LastIndexByte(l.name, '=')+1:]
 	colon := bytes.LastIndexByte(value, ':')
-	if _, isNumber := number(value[colon+1:]); colon < 0 || !isNumber {
+	if _, isNumber := number(value[colon+1:]); colon < 0 || !isNumber || l.kind != summary.Distribution {
 		return true
 	}
 	host := value[:colon]
