@@ -1,0 +1,11 @@
+# A recorder's tail went to the next minute after a pause
+
+**Found by** a tester, after [the first fix](readings-that-slipped-into-the-next-minute.md). 1,000 orders were recorded 150 ms before a minute's end, while the agent was paused for a second. The final minute had none, and the next had all.
+
+**Cause.** A tail that missed its epoch went to the next, however late it was.
+
+**Fix.** Over 250 ms after the close it is written at its own date, as any late batch is.
+
+**Test.** `recorder.TestAnEpochsTailCountsInTheNextOnlyIfItJustMissesTheClose`.
+
+**Cost.** Such a tail reaches windows, and no epoch's live answer. Its own epoch's lacks up to 250 ms of readings with no flag, as it did before.
