@@ -1,15 +1,13 @@
 package agent
 
 import (
-	"slices"
-
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/total"
-	"peerstat/internal/protocol/node"
 )
 
 // LetsRolloutGoOn reports whether the next agents may be replaced. Being counted is not enough: agents with a wrong key,
-// --network or --epoch count each other. So the node's fleet must have over half as many nodes as --join names.
+// --network or --epoch count each other, as do those behind a wrong firewall rule. So the node must be counted with over half of
+// the nodes that it expects, and with over half as many as --join names.
 // An agent of a new datagram format is counted only once others have been replaced too, so it need only hear them.
 func (a *Agent) LetsRolloutGoOn() (lets bool) {
 	a.drive(func(now clock.Time) {
@@ -22,12 +20,10 @@ func (a *Agent) LetsRolloutGoOn() (lets bool) {
 
 // hasJoinedFleet's caller holds the mutex.
 func (a *Agent) hasJoinedFleet(now clock.Time) bool {
-	status, t := a.node.Status(now), a.node.Latest(now).Total
-	if !status.Ready || t == nil || t.Expected == 1 && len(a.unresolved) > 0 {
+	latest := a.node.Latest(now)
+	t := latest.Total
+	if !a.node.Status(now).Ready || t == nil || t.Expected == 1 && len(a.unresolved) > 0 {
 		return false
 	}
-	// Saved state outlasts a change of --epoch, so the node may expect peers that can never count it.
-	hearsOtherLength := slices.ContainsFunc(status.Problems, func(p node.Problem) bool { return p.Code == node.ProblemEpochLength })
-	seeds := a.joinable - a.node.SeedAliases()
-	return total.Majority(t.Counted, seeds) || total.Majority(t.Expected, seeds) && !hearsOtherLength
+	return total.Majority(t.Counted, max(latest.Expected, a.joinable-a.node.SeedAliases()))
 }
