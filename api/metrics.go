@@ -40,7 +40,8 @@ type Spread struct {
 	// Intermittent says that in some epoch of a window no node reported the metric, so it counts none.
 	Intermittent bool `json:"intermittent,omitzero"`
 	// FilledEpochs is how many of a window's missing epochs the metric speaks for: the first in which it has readings, as after
-	// a backfill, and all after it. Its groups and regions have the same. See Answer.Seconds.
+	// a backfill, and all after it. It is all of them if every epoch is missing, or in a step that follows such steps of
+	// the metric. Its groups and regions have the same. See Answer.Seconds.
 	FilledEpochs int `json:"filled_epochs,omitzero"`
 	// Counted and Fingerprint are set when the metric covers another set of nodes than the answer.
 	Counted     int    `json:"counted,omitzero"`
@@ -140,7 +141,8 @@ type Counter struct {
 	// Intermittent says that in some epoch of a window no node reported the metric, so it counts none.
 	Intermittent bool `json:"intermittent,omitzero"`
 	// FilledEpochs is how many of a window's missing epochs the metric speaks for: the first in which it has readings, as after
-	// a backfill, and all after it. Its groups and regions have the same. See Answer.Seconds.
+	// a backfill, and all after it. It is all of them if every epoch is missing, or in a step that follows such steps of
+	// the metric. Its groups and regions have the same. See Answer.Seconds.
 	FilledEpochs int `json:"filled_epochs,omitzero"`
 	// Counted and Fingerprint are set when the metric covers another set of nodes than the answer.
 	Counted     int    `json:"counted,omitzero"`

@@ -156,19 +156,6 @@ func selected(figures series.Figures, q query.Query) series.Figures {
 	return figures
 }
 
-func filledEpochs(r reading) map[summary.Key]int {
-	if r.Window == nil {
-		return nil
-	}
-	filled := map[summary.Key]int{}
-	for m := range r.Figures.Metrics() {
-		if m.Filled() > 0 {
-			filled[m.Key] = m.Filled()
-		}
-	}
-	return filled
-}
-
 func addWindow(out *api.Answer, r agent.Result) {
 	w, over := r.Window, r.Figures.Summaries[0]
 	out.Window = &api.Window{FirstEpoch: w.FirstEpoch, Epochs: w.Epochs, MissingEpochs: w.MissingEpochs, Owed: w.Owed, WrittenOff: w.WrittenOff, Amended: w.Amended, Unsettled: w.Unsettled}

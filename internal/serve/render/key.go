@@ -32,7 +32,7 @@ type key struct {
 // windowKey is a node.Window but for its lowest shares, which follow from the summaries.
 type windowKey struct {
 	first, owed, amended                                         int64
-	unsettled, waiting                                           string
+	unsettled, waiting, backfilled                               string
 	epochs, missing, counted, expected, mostExpected, writtenOff int
 	partial, countersOnly                                        bool
 }
@@ -46,11 +46,14 @@ func keyOf(r reading, q query.Query) key {
 	k := key{digest: r.Total.Digest, expected: r.Expected, departed: r.Departed, replaced: r.Replaced, status: r.Status, final: r.Final, own: r.own != nil, caveat: r.caveat, query: queryKey(q, r.Result)}
 	summaries := r.Figures.Summaries
 	if w := r.Window; w != nil {
-		var waiting string
+		var waiting, backfilled string
+		if r.backfilled != nil {
+			backfilled = fmt.Sprintf("%#v", r.backfilled) // in order
+		}
 		if w.Debts != nil {
 			waiting = fmt.Sprintf("%d %q", w.Debts.Count(), w.WaitingFor)
 		}
-		k.window = windowKey{w.FirstEpoch, w.Owed, w.Amended, w.Unsettled, waiting, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.WrittenOff, w.Partial, w.CountersOnly}
+		k.window = windowKey{w.FirstEpoch, w.Owed, w.Amended, w.Unsettled, waiting, backfilled, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.WrittenOff, w.Partial, w.CountersOnly}
 	} else {
 		summaries = summaries[1:] // the digest stands for the headline
 	}

@@ -38,11 +38,15 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 	if q.Limit > 0 { // It asks for whole steps.
 		before, after = nil, nil
 	}
+	earlier := backfills{}
 	readOne := func(step *query.Query, change func(*reading)) error {
 		if step == nil {
 			return nil
 		}
-		page, err := v.readAs(ctx, *step, change)
+		page, err := v.readAs(ctx, *step, func(r *reading) {
+			earlier.carry(r)
+			change(r)
+		})
 		if errors.Is(err, past.ErrNoEpoch) {
 			return nil
 		}
@@ -62,7 +66,7 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 			err = readOne(&steps[i], func(*reading) {})
 		}
 	} else {
-		err = v.readEvenSteps(ctx, q, now, each)
+		err = v.readEvenSteps(ctx, q, now, earlier, each)
 	}
 	if err != nil {
 		return err
@@ -70,7 +74,7 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 	return readOne(after, shorten)
 }
 
-func (v *View) readEvenSteps(ctx context.Context, q query.Query, now time.Duration, each func(Page) error) error {
+func (v *View) readEvenSteps(ctx context.Context, q query.Query, now time.Duration, earlier backfills, each func(Page) error) error {
 	from, to, err := q.Steps(now)
 	if q.After != nil { // No epoch is that late, and the product must not overflow.
 		length := v.agent.Latest().Length
@@ -80,6 +84,7 @@ func (v *View) readEvenSteps(ctx context.Context, q query.Query, now time.Durati
 		return err
 	}
 	return v.readSteps(ctx, q, from, to, func(step reading) error {
+		earlier.carry(&step)
 		page, err := v.render(ctx, step, q)
 		if err != nil {
 			return err

@@ -81,6 +81,8 @@ type reading struct {
 	regionsError string
 	// caveat says how the time that was read differs from what the query suggests.
 	caveat string
+	// backfilled are the metrics of a step whose backfill began in an earlier one.
+	backfilled backfills
 	// claimed is the shared memory that the figures were read on, if any.
 	claimed *budget.Claim
 }
