@@ -37,6 +37,13 @@ type script struct {
 	lacks []map[string]int64
 	// health is what the nodes say of themselves.
 	health *api.Health
+	// alerts and limits are part of the status.
+	alerts *api.Alerts
+	limits *api.Limits
+	// badFilter is refused, wherever it is given.
+	badFilter string
+	// cutOff makes windows and steps unavailable.
+	cutOff bool
 	// down refuses every request, as a proxy does.
 	down bool
 }
@@ -56,12 +63,21 @@ func newCanned(t *testing.T, s script) *canned {
 		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
 			if s, _ := c.now(); s.down {
 				w.WriteHeader(http.StatusBadGateway)
+			} else if s.refuses(w, r.URL.Query()) {
+				return
 			} else if err := json.NewEncoder(w).Encode(body(s, r.URL.Query())); err != nil && r.Context().Err() == nil {
 				t.Log(err)
 			}
 		})
 	}
-	route("/v1/status", func(script, url.Values) any { return map[string]int{"epoch_seconds": cannedSeconds} })
+	route("/v1/status", func(s script, _ url.Values) any {
+		status := map[string]any{"epoch_seconds": cannedSeconds, "limits": s.limits}
+		if s.alerts != nil {
+			status["alerts"] = s.alerts
+		}
+		return status
+	})
+	route("/v1/limits", func(s script, _ url.Values) any { return s.limits })
 	route("/v1/names", func(s script, q url.Values) any {
 		if window, _ := time.ParseDuration(q.Get("window")); window > time.Hour && s.olderNames != nil {
 			return s.olderNames
@@ -97,6 +113,19 @@ func newCanned(t *testing.T, s script) *canned {
 	t.Cleanup(func() { c.change(func(s *script) { s.down = true }); server.Close() })
 	c.url = server.URL
 	return c
+}
+
+// refuses replies with an error as an agent does, if the script has one for the query.
+func (s script) refuses(w http.ResponseWriter, q url.Values) bool {
+	switch {
+	case s.badFilter != "" && q.Get("match") == s.badFilter:
+		http.Error(w, `{"error": "bad match"}`, http.StatusBadRequest)
+	case s.cutOff && q.Has("window"):
+		http.Error(w, `{"error": "no replica is in reach"}`, http.StatusServiceUnavailable)
+	default:
+		return false
+	}
+	return true
 }
 
 func number(q url.Values, key string, otherwise int64) int64 {
@@ -149,6 +178,9 @@ func (c *canned) watch(w http.ResponseWriter, r *http.Request) {
 	s, news := c.now()
 	if s.down {
 		w.WriteHeader(http.StatusBadGateway)
+		return
+	}
+	if s.refuses(w, r.URL.Query()) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/event-stream")

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
+	"peerstat/api"
 	"peerstat/client"
 	"peerstat/internal/testtool"
 )
@@ -29,4 +31,15 @@ func TestThrottledAndSpentKeysAreShownAsText(t *testing.T) {
 	})
 	page.await(`document.images.length === 1`)
 	page.picture("limits")
+}
+
+func TestKeysThatAreNotListedAreCounted(t *testing.T) {
+	t.Parallel()
+	daily := api.Limit{Name: "daily", Spent: 132, More: 32, Resets: time.Now(), Rates: []api.KeyRate{}}
+	for i := range 100 {
+		daily.Quotas = append(daily.Quotas, api.KeyQuota{Key: fmt.Sprint("k", i), Quota: 5, Used: 5})
+	}
+	page, agent := newTab(t), newCanned(t, script{limits: &api.Limits{Epoch: firstCanned, Limits: []api.Limit{daily}, Versions: []api.LimitsVersion{}}})
+	page.do(chromedp.Navigate(agent.url))
+	page.sees("#limits-note", "132 keys are spent. The tables leave out 32 keys")
 }

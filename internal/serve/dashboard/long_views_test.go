@@ -163,3 +163,55 @@ func TestAnOldPointKeepsItsFiguresUnderTheHoursChart(t *testing.T) {
 	page.await(`%s.every(name => !name.includes("epoch=%d"))`, requests("v1/answer"), 5*epochsInAnHour-1)
 	page.sees("#total", "3,600 in")
 }
+
+// The last hour's live answers begin within a step.
+func TestAnOutageIsListedOnceOnEitherSideOfTheLastHoursStart(t *testing.T) {
+	t.Parallel()
+	const lately, earlier = firstCanned - 31, firstCanned - 50
+	for _, seconds := range []string{"86400", "2592000"} {
+		t.Run(seconds, func(t *testing.T) {
+			page, agent := openCanned(t, "range="+seconds, func(a *api.Answer, _ url.Values) {
+				has := func(epoch int64) bool {
+					return a.Epoch == epoch || a.Window != nil && a.Window.FirstEpoch <= epoch && epoch <= a.Epoch
+				}
+				if has(lately) {
+					a.Status, a.Counted = api.Partial, 7
+				}
+				if has(earlier) {
+					a.Incomplete = 1
+				}
+			})
+			page.incidents("Partial answer ended; Nodes lost input ended")
+			page.await(`incidents.tBodies[0].rows[0].cells[0].textContent.endsWith(%s)`, timeOf(lately+1))
+
+			agent.change(func(s *script) { s.epoch, s.cutOff = s.epoch+1, true })
+			page.await(`performance.getEntriesByType("resource").filter(r => r.responseStatus === 503).length >= 3`) // the steps, the open one and the part
+			page.sees("#banner", "no replica is in reach")
+			page.incidents("Partial answer ended; Nodes lost input ended")
+		})
+	}
+}
+
+func TestLongChartsKeepTheirStepsInACut(t *testing.T) {
+	t.Parallel()
+	page, agent := openCanned(t, "range=86400", oneASecond)
+	const hasAll = `at.min === "%d"`
+	page.await(hasAll, epochsInAnHour-1)
+	agent.change(func(s *script) { s.epoch, s.cutOff = s.epoch+1, true })
+	page.sees("#banner", "no replica is in reach")
+	page.await(`(over => (over.onclick({offsetX: 0}), location.hash.includes("at=") && new URLSearchParams(location.hash).get("at") < 200))(document.querySelector("#counter-chart .u-over"))`)
+}
+
+func TestAChartTakesAClickDuringWhichTheMouseMoves(t *testing.T) {
+	t.Parallel()
+	page, _ := openCanned(t, "", nil)
+	page.sees("#incidents-note", "None since")
+	// In one task, so that the page cannot move meanwhile.
+	page.eval(`(over => {
+		const {left, top} = over.getBoundingClientRect();
+		for (const [type, x] of [["mouseenter", 50], ["mousemove", 50], ["mousedown", 50], ["mousemove", 51], ["mouseup", 51], ["click", 51]]) {
+			over.dispatchEvent(new MouseEvent(type, {bubbles: true, clientX: left + x, clientY: top + 20, movementX: 1}));
+		}
+	})(document.querySelector("#counter-chart .u-over"))`)
+	page.sees("#banner", "You are looking at")
+}

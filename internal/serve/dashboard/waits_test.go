@@ -20,3 +20,13 @@ func TestAWindowSaysWhomItWaitsForAndWhatItGaveUp(t *testing.T) {
 	page.sees("#banner", "The fleet gave up 2 nodes")
 	page.sees("#banner", "include 1 write that came late")
 }
+
+func TestAWaitWithNoNamesSaysWhereToLook(t *testing.T) {
+	t.Parallel()
+	page, _ := openCanned(t, "window=1000s", func(a *api.Answer, _ url.Values) {
+		if a.Window != nil {
+			a.Window.WaitingFor = &api.Waiting{Count: 1, Nodes: []api.Awaited{}}
+		}
+	})
+	page.sees("#banner", "until 1 node can deliver. This agent has yet to learn which; Missing nodes")
+}

@@ -16,7 +16,7 @@ import { Names } from "./names.js";
 import { Nodes } from "./nodes.js";
 import { showNotices } from "./notices.js";
 import { Breakdown, showRegions } from "./regions.js";
-import { FittedSteps } from "./steps.js";
+import { FittedSteps, Lead } from "./steps.js";
 import { Tail } from "./tail.js";
 import { change, chosen, follow, moment, query, view } from "./view.js";
 
@@ -27,6 +27,7 @@ const RENEW_SECONDS = 60;
 
 const feed = new Feed(draw);
 const steps = new FittedSteps(draw);
+const lead = new Lead(draw);
 const names = new Names(draw);
 const breakdown = new Breakdown(draw);
 const tail = new Tail(draw, names);
@@ -102,8 +103,9 @@ function draw() {
   tail.show(answer, held, newestEpoch());
   missing.show(present);
   nodes.show(present);
-  limits.show(feed.connected && feed.node);
-  showIncidents(range, healed ? everyEpoch(held, Number(view.range), feed.past) : [], healed ? steps.loading : feed.past.loading);
+  limits.show(feed.reachable && feed.node);
+  const lately = healed ? everyEpoch(held, Number(view.range), feed.past) : range;
+  showIncidents(healed && lead.before(range, lately, query()), lately, healed ? steps.loading : feed.past.loading);
   showAge(answer);
 }
 

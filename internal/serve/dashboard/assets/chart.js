@@ -57,7 +57,8 @@ export class Chart {
       width: this.#holder.clientWidth,
       height,
       padding: [10, 26, 0, 0],
-      cursor: { y: false, drag: { x: false }, sync: { key: "time" } },
+      // By default uPlot takes a click during which the mouse moved for a drag, and swallows it.
+      cursor: { y: false, drag: { x: false, click: () => {} }, sync: { key: "time" } },
       scales: { x: { time: false, range: () => span(this.#answers) }, y: { range: () => [0, 1.04] } },
       axes: [
         {

@@ -30,6 +30,8 @@ export class Feed {
   failure;
   // the agent's newest account of itself
   node;
+  // whether that account is current, as it may be while the agent refuses the query
+  reachable = false;
   // the epochs' length before the agent came back with another
   formerLength;
 
@@ -133,10 +135,25 @@ export class Feed {
 
   async #askStatus(signal, turn) {
     const giveWay = setTimeout(() => turn.abort(), GIVE_WAY_MS);
-    const node = await get("v1/status", [], signal).finally(() => clearTimeout(giveWay));
+    this.#putStatus(await get("v1/status", [], signal).finally(() => clearTimeout(giveWay)));
     this.#heardAt = Date.now();
+  }
+
+  // #followStatus keeps the status, and so the alerts, current for as long as the agent refuses the query.
+  async #followStatus(refusal) {
+    while (this.failure === refusal) {
+      const node = await get("v1/status", [], AbortSignal.timeout(SILENCE_MS)).catch(() => undefined);
+      if (this.failure !== refusal) return;
+      if (node) this.#putStatus(node);
+      else this.reachable = false;
+      this.#changed();
+      await new Promise((resume) => setTimeout(resume, RETRY_MS));
+    }
+  }
+
+  #putStatus(node) {
     if (this.node && this.node.epoch_seconds !== node.epoch_seconds) this.formerLength = this.node.epoch_seconds;
-    this.node = node;
+    Object.assign(this, { node, reachable: true });
   }
 
   // #catchUp fetches the epochs that may not be final yet, and so not in the history.
@@ -163,6 +180,8 @@ export class Feed {
     this.#link = null;
     this.past.hurry();
     Object.assign(this, { connected: false, failure });
+    if (failure.byAgent) this.#followStatus(failure);
+    else this.reachable = false;
     // The same bad query would be refused again.
     if (failure.status !== 400) this.#retry = setTimeout(() => this.#connect(), RETRY_MS);
     this.#changed();

@@ -76,8 +76,7 @@ function runsOf(range) {
   for (const a of range) {
     const before = open;
     open = new Map([...before].filter(([, run]) => hasFigures(run.answers[0]) && (!hasFigures(a) || unfetched(a, run.choice))));
-    // A step may reach past the epochs that follow it.
-    for (const { key, words, choice } of troubles(a, previous?.epoch < a.epoch ? previous : undefined)) {
+    for (const { key, words, choice } of troubles(a, previous)) {
       if (!before.has(key)) runs.push({ words, choice, answers: [] });
       open.set(key, before.get(key) ?? runs.at(-1));
       open.get(key).answers.push(a);
@@ -88,11 +87,20 @@ function runsOf(range) {
   return runs;
 }
 
-// showIncidents is given the charts' points. If those are steps, it is also given the last hour's epochs, which show outages that have healed since.
-export function showIncidents(points, lately, loading) {
-  const range = [...points.filter((a) => !(a.window?.first_epoch >= lately[0]?.epoch)), ...lately];
+// sinceFounding leaves out the time before the first node was counted, to which a backfill gives steps. It is no outage, even in the first step with nodes.
+function sinceFounding(steps) {
+  const first = steps.find((a) => a.counted > 0);
+  if (!first) return [];
+  const lacksOnlyEpochs = first.window.missing_epochs > 0 && covered(first) >= first.expected;
+  return [lacksOnlyEpochs ? { ...first, status: "converged" } : first, ...steps.slice(steps.indexOf(first) + 1)];
+}
+
+// showIncidents is given the last hour's epochs, which show outages that have healed since, and in a longer view the steps before them.
+export function showIncidents(steps, lately, loading) {
+  const earlier = sinceFounding(steps ?? []);
+  const range = [...earlier, ...lately.filter((a) => !(a.epoch <= earlier.at(-1)?.epoch))];
   const runs = runsOf(range);
-  const link = (key, a, text) => control(`${key} ${a.epoch}`, text, () => (lately.includes(a) ? change({ at: String(a.epoch), window: "" }) : goTo(a)));
+  const link = (key, a, text) => control(`${key} ${a.epoch}`, text, () => (steps && lately.includes(a) ? change({ at: String(a.epoch), window: "" }) : goTo(a)));
   const rows = runs.slice(-MOST_ROWS).reverse().map(({ words, answers, lasts }) => {
     const [first, last, what] = [answers[0], answers.at(-1), words(answers)];
     const worst = answers.reduce((a, b) => (covered(b) < covered(a) ? b : a));

@@ -36,6 +36,8 @@ export class Limits {
     const rates = limits.flatMap((l) => l.rates.map((k) => ({ l, k }))).toSorted((a, b) => a.k.pass - b.k.pass);
     const quotas = limits.flatMap((l) => l.quotas.map((k) => ({ l, k }))).toSorted((a, b) => b.k.used / b.k.quota - a.k.used / a.k.quota);
     const others = reply?.versions.filter((v) => v.version !== reply.version) ?? [];
+    const total = (field) => limits.reduce((sum, l) => sum + (l[field] ?? 0), 0);
+    const unlisted = total("more") + Math.max(rates.length - MOST_KEYS, 0) + Math.max(quotas.length - MOST_KEYS, 0);
     const notes = [
       error && `They cannot be shown: ${error.message}`,
       reply && !reply.epoch && "This node has no counts of the fleet yet, so it limits each key by itself.",
@@ -43,7 +45,8 @@ export class Limits {
       ...others.map((v) => `Limits that differ from this node's are on ${several(v.nodes, "nodes")}, such as ${v.example}.`),
       reply?.omitted && `The fleet has no room for ${several(reply.omitted, "more keys")} near or over their limits.`,
       reply && rates.length + quotas.length === 0 && "No key is near its limit.",
-      Math.max(rates.length, quotas.length) > MOST_KEYS && `These are the first ${MOST_KEYS}; "peerstat limits" lists more.`,
+      ...["throttled", "spent"].map((state) => total(state) > 0 && `${several(total(state), "keys")} ${total(state) === 1 ? "is" : "are"} ${state}.`),
+      unlisted > 0 && `The tables leave out ${several(unlisted, "keys")}: see "peerstat limits".`,
     ];
     say(byId("limits-note"), notes.filter(Boolean).join(" "));
     const rateRow = ({ l, k }) => [l.name, k.key, k.pass < 1 ? "throttled" : "near", number(k.rate), number(k.demand), number(k.admitted), percent(k.pass)];

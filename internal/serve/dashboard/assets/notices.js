@@ -82,10 +82,11 @@ function debts({ window }) {
 
 // waitWords names the nodes that keep a window from being final, and the command that ends the wait for the first.
 function waitWords({ count: awaited, nodes = [] }) {
+  if (nodes.length === 0) return `The figures may grow until ${several(awaited, "nodes")} can deliver. This agent has yet to learn which; Missing nodes lists those that are not counted now.`;
   const names = nodes.map(({ name, region }) => (name ? `${name} in ${region}` : `nodes of ${region}`));
-  const more = awaited > nodes.length ? `${names.length ? " and " : ""}${count(awaited - nodes.length)}${names.length ? " more" : " nodes"}` : "";
+  const more = awaited > nodes.length ? ` and ${count(awaited - nodes.length)} more` : "";
   const word = (text) => (/^[\w./:@+-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
-  const command = nodes.length ? ` For one that is gone for good, run: peerstat forget --region ${[nodes[0].region, nodes[0].name?.startsWith("-") && "--", nodes[0].name].filter(Boolean).map(word).join(" ")}` : "";
+  const command = ` For one that is gone for good, run: peerstat forget --region ${[nodes[0].region, nodes[0].name?.startsWith("-") && "--", nodes[0].name].filter(Boolean).map(word).join(" ")}`;
   return `The figures may grow until ${names.join(", ")}${more} can deliver.${command}`;
 }
 
@@ -196,15 +197,15 @@ export function showNotices({ answer, error }, feed, held, range, errors) {
   let verdict = { status: feed.node ? "loading" : "connecting", tone: "info", notices: [] };
   if (error) verdict = failed(error);
   else if (answer) verdict = hasFigures(answer) ? withFigures(answer, held) : withoutFigures(answer, feed.node, Boolean(view.at));
-  const { node, formerLength, connected, past } = feed;
+  const { node, formerLength, connected, reachable, past } = feed;
   const elsewhen = view.at || (view.window && hasFigures(feed.current()));
   if (connected && elsewhen && error?.status !== 400) verdict = besidePresent(verdict, answer, feed, held);
   const notices = [
-    ...(connected ? alertNotices(node.alerts) : []),
+    ...(reachable ? alertNotices(node.alerts) : []),
     ...verdict.notices,
     faults.length > 0 && notice("partial", "Part of the address is ignored.", faults.join(" ")),
     formerLength && notice("info", "New epoch length.", `The agent's epochs now last ${node.epoch_seconds} s, not ${formerLength} s, so the charts start afresh.`),
-    ...(connected ? (node.problems ?? []) : []).filter((p) => p.message !== answer?.reason).map((p) => notice("partial", "This agent has a problem.", p.message)),
+    ...(reachable ? (node.problems ?? []) : []).filter((p) => p.message !== answer?.reason).map((p) => notice("partial", "This agent has a problem.", p.message)),
     connected && past.error && notice("partial", "The charts lack their past.", past.error),
     ...(connected ? past.failures(range) : []).map(unfetchedPast),
     connected && errors.steps && notice("partial", "The charts lack some of their past.", errors.steps),

@@ -1,6 +1,6 @@
 // The charts' past beyond an hour. It comes from the settled view, so it has the writes that missed their live answers.
 
-import { closeTime, hasFigures, startTime } from "./answer.js";
+import { closeTime, hasFigures, metric, startTime } from "./answer.js";
 import { Asked, get } from "./api.js";
 
 export const HOUR = 3600;
@@ -19,6 +19,8 @@ export class Steps {
   #asked;
   #open; // the step that is under way
   #dueAt; // when the steps last had to be fetched
+  #subject;
+  #best = new Map(); // the fullest reply for each step of the subject, by its first epoch
 
   constructor(changed) {
     this.#asked = new Asked(changed);
@@ -48,7 +50,23 @@ export class Steps {
     this.#asked.ask(step ? JSON.stringify(params) : null, version, async (signal) => ({ ...(await get("v1/history", params, signal)), askedAt: now || Infinity }));
     const whole = this.#asked.reply?.answers?.slice(0, early ? -1 : undefined) ?? [];
     const open = this.#openStep(step, query, now, version);
-    return step && withHoles([...whole, ...open.filter((a) => !(a.window.first_epoch <= whole.at(-1)?.epoch))], step);
+    return step && withHoles(withBackfills(this.#fullest(params, [...open, ...whole], now ? now - range : 0)), step);
+  }
+
+  // #fullest returns the steps that end after a time, oldest first. A cut can put the history out of the agent's reach,
+  // so a step that the page has is kept until a reply has as much of it.
+  #fullest(params, replies, after) {
+    const subject = JSON.stringify([params, replies[0]?.epoch_seconds ?? this.#best.values().next().value?.epoch_seconds]);
+    if (subject !== this.#subject) this.#best.clear();
+    this.#subject = subject;
+    const answered = ({ window }) => window.epochs - (window.missing_epochs ?? 0);
+    const isThinner = (a, held) => a.epoch < held.epoch || answered(a) < answered(held) || (a.epoch === held.epoch && a.window.unsettled && !held.window.unsettled);
+    for (const [first, a] of this.#best) if (closeTime(a) <= after) this.#best.delete(first);
+    for (const a of replies.filter(hasFigures)) {
+      const held = this.#best.get(a.window.first_epoch);
+      if (!held || !isThinner(a, held)) this.#best.set(a.window.first_epoch, a);
+    }
+    return [...this.#best.values()].sort((a, b) => a.epoch - b.epoch);
   }
 
   // openStep returns a window of the whole minutes that the step under way has had, if it has any figures.
@@ -93,6 +111,46 @@ export class FittedSteps {
     }
     return points;
   }
+}
+
+// Lead is the part of a step that lies before the last hour's live answers. The whole step would tell of their troubles again.
+export class Lead {
+  #asked;
+  #held; // the last reply that had figures, which outlasts a cut
+
+  constructor(changed) {
+    this.#asked = new Asked(changed);
+  }
+
+  // before returns the steps up to the first whole minute of the live answers, the last of them cut off there.
+  before(steps, lately, query) {
+    const end = lately.length ? Math.ceil((lately[0].epoch * lately[0].epoch_seconds) / MINUTE) * MINUTE : Infinity;
+    // A window ends with a whole epoch.
+    const endsInTime = (a) => closeTime(a) < end + a.epoch_seconds;
+    const cut = steps.find((a) => startTime(a) + a.epoch_seconds <= end && !endsInTime(a));
+    const start = cut && Math.round(startTime(cut) / MINUTE) * MINUTE;
+    const fetchPart = (signal) => get("v1/answer", [...query, ["end", end], ["window", `${end - start}s`]], signal);
+    const subject = cut ? JSON.stringify([query, start]) : null;
+    this.#asked.ask(subject, document.hidden ? undefined : end, fetchPart);
+    const { reply, error } = this.#asked;
+    if (reply && hasFigures(reply)) this.#held = { subject, reply };
+    const held = this.#held?.subject === subject ? this.#held.reply : undefined;
+    const part = held && { counted: 0, expected: 0, vanished: cut.vanished, ...held, seconds: Math.round((closeTime(held) - start) / MINUTE) * MINUTE };
+    // The whole step stands in for a part that is refused, and one with no figures has none in any part.
+    const lead = part ?? ((error || (cut && !hasFigures(cut))) && cut);
+    return [...steps.filter(endsInTime), ...(lead ? [lead] : [])];
+  }
+}
+
+// withBackfills spreads a counter over all of the step that is under way if the steps just before it have only dated writes
+// of that counter. The agent does so for the steps of a history, but this one is asked for alone.
+function withBackfills(steps) {
+  const [open, before] = [steps.at(-1), steps.slice(0, -1)];
+  if (!open?.unfinished) return steps;
+  const dated = before.slice(before.findLastIndex(({ window }) => window.missing_epochs !== window.epochs) + 1);
+  const fill = (c) => ({ ...c, filled_epochs: open.window.missing_epochs, groups: c.groups?.map(fill) });
+  const counters = Object.entries(open.counters ?? {}).map(([name, c]) => [name, dated.some((a) => metric(a, `counters/${name}`)) ? fill(c) : c]);
+  return [...before, { ...open, counters: Object.fromEntries(counters) }];
 }
 
 // withHoles fills in the steps that have no figures, so that no line bridges them. Each step gets its length in seconds.
