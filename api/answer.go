@@ -167,7 +167,7 @@ type History struct {
 	Answers []Answer `json:"answers"`
 	// Lacks are the epochs that this node missed and has not been able to get, though the fleet may have answers for them.
 	Lacks []Epochs `json:"lacks,omitempty"`
-	// Truncated is set if the steps after the last answer could not be read, and says why.
+	// Truncated is set if some steps could not be read, and says why.
 	Truncated string `json:"truncated,omitempty"`
 }
 

@@ -70,6 +70,7 @@ func (r *savedRows) absorb(second string, ceiling int64) (err error) {
 	if !into.IsListed() || !from.IsListed() {
 		err = errors.New("not all files can be listed")
 	}
+	into.NoteDropped(from.Dropped())
 	held := maps.Collect(into.All())
 	for key, weight := range from.All() {
 		if err != nil || weight <= held[key] {

@@ -19,14 +19,15 @@ type Ask = node.Ask
 // Result is node.Result, placed in time. If its Total is nil it has no figures, and Reason says why.
 type Result struct {
 	Answer
-	Figures series.Figures
-	Regions []node.RegionFigures
-	Window  *node.Window
-	Steps   []Result
+	Figures      series.Figures
+	Regions      []node.RegionFigures
+	Window       *node.Window
+	Steps        []Result
+	StepsMissing bool
 }
 
 func (a *Agent) datedResult(r node.Result) Result {
-	dated := Result{Answer: a.dated(a.now(), r.Answer), Figures: r.Figures, Regions: r.Regions, Window: r.Window}
+	dated := Result{Answer: a.dated(a.now(), r.Answer), Figures: r.Figures, Regions: r.Regions, Window: r.Window, StepsMissing: r.StepsMissing}
 	for _, step := range r.Steps {
 		dated.Steps = append(dated.Steps, a.datedResult(step))
 	}

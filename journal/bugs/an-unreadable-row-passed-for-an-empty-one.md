@@ -20,7 +20,9 @@ A sum that is too long does that with its largest part. The node keeps the row f
 
 **Wrong guess.** Flaws were first recorded by key and weight. Two sums of one job then found the same bad copy, and the second blamed the good one that had just replaced it. They now have the body's hash.
 
-**Left.** If no copy can be read, `forget` does not end the wait. It ends after eight days, as `written_off`.
+**Left.** If no copy can be read, `forget` does not end the wait. It ends after eight days, as `written_off`. `forget` acts on claims, and a stand-in has none.
+A node whose own minute is flawed is owed twice in each epoch: no row covers it, and the stand-in awaits it. Without the second, another process of that name could cover it, and the minute would be `final`.
+Both would change what stored sums hold. `faults/window_flawed_test.go` shows them.
 
 **Tests.** `settle/flawed_test.go`, and `body.TestARowThatDoesNotFitIsOwedAndSpoilsNoOther`, which had demanded the empty body.
 

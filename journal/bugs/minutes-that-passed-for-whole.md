@@ -35,7 +35,7 @@ The first form of this fix left out those minutes, and a tester got a `final` 1,
 | Have the reader ask again for a cut when metric shards disagree | Metric shard 0 may itself be short, and it needs a new field in the query. |
 | Refuse every read that meets short minutes | A sliding `window=3h` on a fleet that evicts would never be answered. It has `missing_epochs`, and is not `final`. |
 
-**Left.** A window on whole hours inside a day of over eight days ago whose hours have been evicted is `final`, with `missing_epochs`. Only the process that dropped some time whole knows of that.
+**Left.** A window on whole hours inside a day of over eight days ago whose hours have been evicted is `final`, with `missing_epochs`. See also [dropped-hours-after-a-restart.md](dropped-hours-after-a-restart.md).
 
 **Tests.** `faults/window_gaps_test.go`, and `settle/expire_test.go`.
 

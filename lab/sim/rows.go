@@ -95,6 +95,7 @@ func (f *rowFiles) onDisk() *rowFiles {
 	}
 	f.sync()
 	saved := &rowFiles{machine: f.machine}
+	saved.NoteDropped(f.Dropped())
 	for key := range f.All() {
 		row, _ := f.Get(key)
 		saved.Memory.Put(row)

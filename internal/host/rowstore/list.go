@@ -27,13 +27,16 @@ func (s *Store) IsListed() bool { return s.isListed.Load() }
 // TakeOver implements settle.Store.
 func (s *Store) TakeOver() bool { return !s.signs.Swap(true) }
 
-// nameFiles lists the folder, until that succeeds. Its caller holds writing.
+// nameFiles lists the folder and reads its record of dropped rows, until that succeeds. Its caller holds writing.
 func (s *Store) nameFiles() (err error) {
 	if !s.isNamed {
 		if s.unlisted, err = s.files.names(); store.IsAbsent(err) {
 			err = nil
 		}
-		s.isNamed = err == nil
+		if err == nil {
+			err = s.readDropped()
+		}
+		s.isNamed = err == nil || errors.Is(err, ErrDamaged)
 	}
 	return err
 }

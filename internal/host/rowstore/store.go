@@ -50,6 +50,8 @@ type Store struct {
 	// changed counts the changes. The disk has the first written of them, which writing guards.
 	changed atomic.Uint64
 	written uint64
+	// savedDropped is the record that the disk has. Writing guards it too.
+	savedDropped settle.Dropped
 
 	mu sync.Mutex
 	// found is what earlier processes left, and All has yet to yield.
@@ -67,7 +69,8 @@ type Store struct {
 	// waitingSince is no later than the oldest unwritten change.
 	waitingSince time.Time
 	// behind lasts until a write succeeds. Otherwise a node with a full disk would be a replica again as soon as it had given its rows away.
-	behind bool
+	behind  bool
+	dropped settle.Dropped
 }
 
 // Open reads the keys of the rows in a folder, which need not exist. The rows may take ceiling bytes there.
@@ -78,8 +81,10 @@ func Open(dir string, ceiling int64, report func(error)) *Store {
 		found: map[settle.Key]uint64{}, costs: map[uint64]uint32{}, unwritten: changes{},
 	}
 	journaled, unread := changes{}, s.nameFiles()
-	if unread == nil {
-		s.journal, journaled, unread = openJournal(dir)
+	if s.isNamed {
+		var err error
+		s.journal, journaled, err = openJournal(dir)
+		unread = errors.Join(unread, err)
 		s.signs.Store(s.journal != nil && s.journal.isSigned)
 	}
 	if err := errors.Join(unread, s.listFiles()); err != nil {
@@ -320,6 +325,7 @@ func (s *Store) write(toFiles bool) (failure error) {
 	if closed {
 		return nil
 	}
+	unread = errors.Join(unread, s.saveDropped()) // A full disk must not hold up the deletions that would make room.
 	left, toFiles := s.journaled, toFiles || len(saved) > 0 && !s.journal.add(saved)
 	if toFiles {
 		left, failure = s.moveToFiles(saved)

@@ -114,9 +114,9 @@ func (n *Node) readMinutes(r *read) {
 		r.done(Result{Answer: n.noAnswer(span.Last)}, nil)
 	case r.ask.Step > 0:
 		ask := past.WindowAsk{Metrics: r.ask.Metrics, Labels: r.ask.Labels, ByRegion: r.ask.ByRegion}
-		n.past.ReadSteps(ask, end-int64(r.ask.Window/time.Minute), end, int64(r.ask.Step/time.Minute), func(steps []past.Figures, err error) {
+		n.past.ReadSteps(ask, end-int64(r.ask.Window/time.Minute), end, int64(r.ask.Step/time.Minute), func(steps []past.Figures, missing bool, err error) {
 			n.findAwaited(steps, nil, func() {
-				var all Result
+				all := Result{StepsMissing: missing}
 				for _, f := range steps {
 					all.Steps = append(all.Steps, windowResult(r.ask, n.answerOver(f, began), f))
 				}

@@ -55,6 +55,8 @@ type Result struct {
 	Window *Window
 	// Steps are the windows that Ask.Step asks for, oldest first. Those with no figures are left out.
 	Steps []Result
+	// StepsMissing is set if some are left out because their rows were dropped for room, or have not come.
+	StepsMissing bool
 }
 
 // RegionFigures is one region's share of a Result.

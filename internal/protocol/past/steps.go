@@ -11,14 +11,16 @@ import (
 
 // ReadSteps reads the settled view of the minutes from from up to to, as a window for each step of so many minutes that has
 // any figures, oldest first. It calls done once. The ask's span is not used.
-// It fails if a step's rows may be only those of stand-ins.
-func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figures, error)) {
+// It fails if a step's rows may be only those of stand-ins. Missing is set if it leaves out a step whose rows have been dropped for room, or have not come.
+func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func(steps []Figures, missing bool, err error)) {
 	began := p.Now.Wall
 	p.fetchSettled(ask, from, to, step, func(rows fetched, err error) {
 		if err != nil {
-			done(nil, err)
+			done(nil, false, err)
 			return
 		}
+		dropped := slices.ContainsFunc(rows, settle.Row.IsDropped)
+		rows = slices.DeleteFunc(rows, settle.Row.IsDropped)
 		steps, known, names := map[int64]piece{}, map[int64]surroundings{}, p.namesFor(ask)
 		for _, row := range rows {
 			c, minute := steps[row.Start], row.Start/60
@@ -32,13 +34,14 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func([]Figu
 		gaps := p.gaps(rows, from, to, step)
 		p.showsStandIns(gaps, from, to, func(doubted bool) {
 			if doubted || len(gaps) > 0 && !p.ReachesHistory() {
-				done(nil, errOutOfReach)
+				done(nil, false, errOutOfReach)
 				return
 			}
 			var all []Figures
+			var lost bool
 			p.inTurn(rows.bytes(), func(next func()) {
-				p.Recall.Offload(func() { all, err = stepsOver(ask, steps, known) }, func() {
-					done(all, err)
+				p.Recall.Offload(func() { all, lost, err = stepsOver(ask, steps, known) }, func() {
+					done(all, dropped || lost, err)
 					next()
 				})
 			})
@@ -60,15 +63,19 @@ func (p *Reader) gaps(rows fetched, from, to, step int64) (gaps []recall.Span) {
 	return gaps
 }
 
-func stepsOver(ask WindowAsk, steps map[int64]piece, known map[int64]surroundings) (all []Figures, err error) {
+// stepsOver leaves out the steps that have no figures. Lost is set if metric shard 0 shows that one of those should have some.
+func stepsOver(ask WindowAsk, steps map[int64]piece, known map[int64]surroundings) (all []Figures, lost bool, err error) {
 	for _, start := range slices.Sorted(maps.Keys(steps)) {
 		ask.Span, ask.rising = steps[start].Span, steps[start].open
 		switch f, err := figuresOver(ask, []piece{steps[start]}, known[start]); {
 		case err == nil:
 			all = append(all, f)
-		case !errors.Is(err, ErrNoEpoch):
-			return nil, err
+		case errors.Is(err, ErrNoEpoch):
+			s, _ := steps[start].sheet(ask) // It has just been made without an error.
+			lost = lost || !ask.rising && s.proof.Lacks > 0 && !s.proof.Matched
+		default:
+			return nil, false, err
 		}
 	}
-	return all, nil
+	return all, lost, nil
 }

@@ -154,8 +154,6 @@ const (
 // room is what a node knows of its store's ceiling.
 type room struct {
 	floors floors
-	// dropped has the times of the minutes that were evicted before an hour had them: at most one in each hour.
-	dropped []stretch
 	// evicted counts rows.
 	evicted uint64
 	// The node has had rows of the history's metric shard 0 from keptFrom to keptTo, with no break of over freshFor.
@@ -197,25 +195,6 @@ func (s *Service) noteKeeping() {
 		s.room.keptFrom = s.Now.Mono
 	}
 	s.room.keptTo = s.Now.Mono
-}
-
-// noteDropped is told of a floor of minutes that their hour may never have.
-func (s *Service) noteDropped(floor int64) {
-	dropped := stretch{Period{Start: floor - 1}.In(Hour).Start, floor}
-	s.room.dropped = slices.DeleteFunc(s.room.dropped, func(o stretch) bool {
-		if o.from == dropped.from {
-			dropped.to = max(dropped.to, o.to)
-		}
-		return o.from == dropped.from || o.to <= s.closedDays()
-	})
-	s.room.dropped = append(s.room.dropped, dropped)
-}
-
-// hasDropped reports whether the node has evicted more than detail of some time that could still grow.
-// Nothing awaits dated writes, and before the fleet began nothing else would show that rows are missing.
-func (s *Service) hasDropped(wanted stretch) bool {
-	hours := stretch{s.closedDays(), max(s.room.floors[readHours], s.room.floors[monthEnds])}
-	return wanted.meets(hours) || slices.ContainsFunc(s.room.dropped, wanted.meets)
 }
 
 // hasRoomFor reports whether the node would keep a row of another's. One from the future is offered again in its time.
@@ -347,10 +326,7 @@ func (s *Service) evict(ev eviction, floor int64, used *usage) bool {
 		s.room.floors[c] = max(s.room.floors[c], floor)
 	}
 	if ev.loses {
-		s.room.overfullUntil = s.Now.Mono + warnsFor
-	}
-	if ev.loses && slices.Contains(ev.classes, readMinutes) {
-		s.noteDropped(floor)
+		s.noteDropped(ev, floor)
 	}
 	goes := func(e *entry) bool { return s.isSpare(ev, e) && s.evictedWith(e.Key) == floor }
 	for _, sh := range s.shards {

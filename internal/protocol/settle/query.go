@@ -228,7 +228,7 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 	q.youngFrom = max(int64((s.Now.Wall-recentFor-time.Hour)/time.Second), s.room.floors[readMinutes])
 	q.expiredTo, q.recentFrom = int64((s.Now.Wall-MinutesFor)/time.Second), int64((s.Now.Wall-recentFor)/time.Second)
 	q.evictedTo, q.leading, q.epochs = s.room.floors[readMinutes], maps.Clone(s.leading), s.Epochs
-	isShort := q.Step != Verbatim && q.Shard.Level != Cluster && s.hasDropped(stretch{q.From, q.To})
+	dropped := s.droppedOf(q)
 	var subtotals map[Key]subtotal
 	if q.Shard.Level == History {
 		subtotals = maps.Clone(s.subtotals.held)
@@ -238,10 +238,12 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 	var err error
 	s.Offload(func() {
 		defer store.end()
-		rows, missed, err = q.answer(index, subtotals, store, figures)
+		if rows, missed, err = q.answer(index, subtotals, store, figures); err == nil {
+			rows, err = q.withDroppedStep(rows, dropped, figures)
+		}
 	}, func() {
 		s.missed(missed)
-		done(setOneSided(rows, isOneSided || isShort), err)
+		done(setOneSided(rows, isOneSided || dropped != nil), err)
 	})
 }
 

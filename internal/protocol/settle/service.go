@@ -149,6 +149,7 @@ func New(h Host) *Service {
 	}
 	if s.unreadable.unlistedTo == 0 {
 		s.takeOver()
+		s.resumeWarning()
 	}
 	return s
 }

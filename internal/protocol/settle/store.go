@@ -39,6 +39,10 @@ type Store interface {
 	Save([]Key) bool
 	// Delete drops a row.
 	Delete(Key)
+	// NoteDropped adds to the record that Dropped returns. It reaches the disk no later than the Deletes that follow.
+	NoteDropped(Dropped)
+	// Dropped returns all that has been noted. What earlier processes noted may be absent until the store IsListed.
+	Dropped() Dropped
 	// Excess returns by how many bytes the rows are over the store's ceiling, counting every Put and Delete so far.
 	// While it is positive, the node evicts rows.
 	Excess() int64
@@ -73,9 +77,10 @@ type Memory struct {
 	// Ceiling, if not zero, is the bytes of bodies above which there is an Excess.
 	Ceiling int64
 
-	mu    sync.Mutex
-	rows  map[Key]Row
-	bytes int64
+	mu      sync.Mutex
+	rows    map[Key]Row
+	bytes   int64
+	dropped Dropped
 }
 
 // All implements Store.
@@ -140,6 +145,20 @@ func (m *Memory) Delete(key Key) {
 	defer m.mu.Unlock()
 	m.bytes -= int64(len(m.rows[key].Body))
 	delete(m.rows, key)
+}
+
+// NoteDropped implements Store.
+func (m *Memory) NoteDropped(more Dropped) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.dropped = m.dropped.Union(more)
+}
+
+// Dropped implements Store.
+func (m *Memory) Dropped() Dropped {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.dropped
 }
 
 // Capacity implements Store.

@@ -104,6 +104,7 @@ func (s *Service) listAgain() {
 	}
 	if s.unreadable.unlistedTo == 0 {
 		s.takeOver()
+		s.resumeWarning()
 	}
 }
 

@@ -38,7 +38,10 @@ func (v *View) UseEpoch(ctx context.Context, q query.Query, use func(agent.Resul
 // UseSteps calls use with the settled figures of each q.Step that has any, between two whole minutes counted from 1970.
 func (v *View) UseSteps(ctx context.Context, q query.Query, from, to time.Duration, use func(agent.Result) error) error {
 	q.Window = to - from
-	return v.readSteps(ctx, q, from, to, func(step reading) error { return use(step.Result) })
+	if err := v.readSteps(ctx, q, from, to, func(step reading) error { return use(step.Result) }); !errors.Is(err, errStepsMissing) {
+		return err
+	}
+	return nil // Like steps that are too old, those have no samples.
 }
 
 // Build returns the answer that q makes of some figures.

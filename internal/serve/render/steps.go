@@ -1,6 +1,7 @@
 package render
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -24,6 +25,9 @@ func (v *View) closedUntil() time.Duration {
 
 // cutShort is the warning of a step that the history's time does not fill.
 const cutShort = "this step is shorter than the others, since the time that was asked for, or that has passed, ends or starts within it"
+
+// errStepsMissing ends a history once all its other steps have been given.
+var errStepsMissing = errors.New("some steps are missing: they were dropped to stay under --max-history, or have yet to arrive")
 
 // ReadSteps calls each with a page of the settled view for every step of q that has figures, oldest first, until it fails.
 // The page is released afterwards. The error is that one, or one that Read may return.
@@ -68,10 +72,10 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 	} else {
 		err = v.readEvenSteps(ctx, q, now, earlier, each)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errStepsMissing) {
 		return err
 	}
-	return readOne(after, shorten)
+	return cmp.Or(readOne(after, shorten), err)
 }
 
 func (v *View) readEvenSteps(ctx context.Context, q query.Query, now time.Duration, earlier backfills, each func(Page) error) error {
@@ -96,6 +100,7 @@ func (v *View) readEvenSteps(ctx context.Context, q query.Query, now time.Durati
 
 func (v *View) readSteps(ctx context.Context, q query.Query, from, to time.Duration, each func(reading) error) (err error) {
 	q.ByRegion = v.needsRegions(ctx, q)
+	var missing error
 	for batch := firstBatch; err == nil && from < to; {
 		span, largest := min(time.Duration(batch)*q.Step, to-from), 0
 		from += span
@@ -103,6 +108,9 @@ func (v *View) readSteps(ctx context.Context, q query.Query, from, to time.Durat
 		err = v.gatherAndUse(ctx, q, ask, agent.Answer{}, settledCost, func(r reading) error {
 			if r.Reason != "" {
 				return &UnavailableError{r.Answer, errors.New(r.Reason)}
+			}
+			if r.StepsMissing {
+				missing = &UnavailableError{r.Answer, errStepsMissing}
 			}
 			for _, step := range r.Steps {
 				if err := each(reading{Result: step, claimed: r.claimed}); err != nil {
@@ -114,7 +122,7 @@ func (v *View) readSteps(ctx context.Context, q query.Query, from, to time.Durat
 		})
 		batch = min(max(batchBytes/max(largest, 1), 1), maxBatch, 8*batch)
 	}
-	return err
+	return cmp.Or(err, missing)
 }
 
 func sizeOf(r agent.Result) (bytes int) {
