@@ -29,10 +29,15 @@ These are the lowest and highest sliding minutes after the first two, in nine mi
 
 Averaging after any overshoot, however large, kept a stale pressure through a heal, and gave 0.7 to 1.29. So it is skipped when the pressure has doubled.
 
+The real day's faults then showed two more things.
+
+- **The pressure fell too fast.** It fell to an eighth whenever the bucket was full, which the tail of a pulse can do, and the next pulse got three epochs' worth. It now does so only if the bucket was full already.
+- **A stale peak was slow to let go.** A key that fell from six times its limit to 90% had up to 19.6% denied in the next two minutes, against 12% before. Spending the whole bucket at once gave 18%, and minutes of 0.6 to 1.21 for workers that wait. So the peak now falls with the pressure, if the key was mostly denied just before. That gives 10 to 17%.
+
 Two designs were rejected on paper. Gates that open and close together by the clock would make every client's admissions linear, but a client could time them. A bucket on each node, shared out by demand, means nothing where a node sees one request an epoch.
 
 ## What is left
 
 - A lone worker's minute turns on about 50 denials, so single minutes stray past 0.9 to 1.1. Spacing helps only where a node sees several of them, so a large fleet should be nearer to the second row.
 - A client that has fallen silent because it was denied looks like the gap between two pulses. So the pressure falls by steps, and such a client gets almost nothing for up to a minute after its first flood.
-- The peak is kept while the key is throttled. A flood that eases to 1.2 times the limit settles more slowly, with one minute of up to 1.13.
+- Costs that are charged long after their requests reach the controller epochs late, so their minutes swing.

@@ -6,8 +6,10 @@
 
 **The fix.** A call fails only while the agent is starting or stopping, and then only if nothing denies it. An odd key is hashed, a call that cannot be read is denied, and whatever is not honoured is reported. The gate decides all of a call's descriptors under one lock, and counts them only if all pass.
 
-A call does not say whether its reply has been sent. Counting every denied cost would let one large request that was never served spend a quota. But Envoy asks with a cost of zero before each request that it charges afterwards. So the agent counts a limit's costs regardless once it has seen such a question.
+A call does not say whether its reply has been sent. Counting every denied cost would let one large request that was never served spend a quota. But Envoy asks with a cost of zero before each request that it charges afterwards. So each such question that passes lets one later cost of its key count regardless.
 
-**What is left.** If Envoy asks with a cost of 1 and charges the rest later, that looks like two requests, and a charge above what is left is not counted.
+**What failed first.** The first fix switched a whole limit to counting denied costs, at the first cost of zero. A tester showed that one customer's empty upload then made everyone's denied requests spend their quotas. And a request that two limits denied counted as demand on both, so a blocked user could keep an organisation throttled. It now counts on neither.
 
-**Tests.** `peerstat.TestNothingInEnvoysCallGetsRoundALimit`, `limit.TestAnAgentThatIsStartingDeniesABlockedKey` and `limit.TestCostsThatComeAfterTheReplyShowTheDemand`. Envoy itself was not run.
+**What is left.** If Envoy asks with a cost of 1 and charges the rest later, that looks like two requests, and a charge above what is left is not counted. Nor can the agent tell a free request and then a denied one of the same key from a question and its charge.
+
+**Tests.** `peerstat.TestNothingInEnvoysCallGetsRoundALimit`, `limit.TestAnAgentThatIsStartingDeniesABlockedKey`, `limit.TestARequestThatAnotherLimitDeniesIsNoDemand` and `limit.TestCostsThatComeAfterTheReplyShowTheDemand`. Envoy itself was not run.

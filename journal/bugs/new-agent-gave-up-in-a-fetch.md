@@ -4,6 +4,6 @@
 
 **The cause.** Only a page with news lengthened its wait of 20 s. Its last page had repeated what another peer had sent.
 
-**The fix.** It ends the fetch under way before it decides by what it has. That can add 10 s for each page to its replies of 503.
+**The fix.** It ends the fetch under way before it decides by what it has. News from any peer lengthens the wait. That can add 10 s for each page to its replies of 503.
 
 **Test.** The same one, unchanged.

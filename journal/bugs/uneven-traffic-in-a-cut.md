@@ -4,7 +4,7 @@
 
 **The cause.** Each side took the higher of its share by traffic and its share by nodes, and those add up to more than one. A key that was paying off a debt had few usual admissions, so each side also took the other to leave nearly everything.
 
-**The fix.** A key that wants more than its rate is split by its usual admissions. The share by nodes is only for traffic that has moved: it is capped by the side's part of the key's peak demand.
+**The fix.** A key that wants more than its rate is split by its usual admissions. The share by nodes is only for traffic that has moved: it is capped by the side's part of the key's peak demand, unless the side had next to none of the key's traffic. Without that exception, a tester's waiting workers that left a lost site got a tenth of their rate.
 
 The new test showed two dips at the heal, to 0.82. The smaller side's last epoch was charged to the larger side's share, and is now left out. A side with none of a key's traffic had a share near zero, which the other side then applied. It now keeps the share that it had.
 

@@ -219,6 +219,21 @@ func TestEveryMinuteOfAFewWorkersThatBackOffIsHeld(t *testing.T) {
 	})
 }
 
+func TestPulsesAreHeldWhereverTheyFallInAnEpoch(t *testing.T) {
+	t.Parallel()
+	var customers []customer
+	for shift := range 10 {
+		for _, low := range []float64{0, 0.05, 0.5} {
+			pulses := pulsing(6, low, 20)
+			shifted := func(second float64, _ int, _ float64, r *rand.Rand) float64 {
+				return pulses(second+float64(shift), 0, 0, r)
+			}
+			customers = append(customers, customer{name: fmt.Sprint(shift, " s early, over ", low), workers: 1, habit: shifted, from: 120, low: 0.6, high: 1.2})
+		}
+	}
+	newWorld(t, scenario.Options{}, rateOnly).serve(customers, 420, func(int) {})
+}
+
 // inLastRegion sends a share of the requests to the last of the three regions.
 func inLastRegion(share float64) func(float64, *rand.Rand) int {
 	return func(_ float64, r *rand.Rand) int {
@@ -248,7 +263,10 @@ func TestUnevenTrafficIsHeldThroughACut(t *testing.T) {
 		}
 		return inLastRegion(0)(second, r)
 	}
-	customers = append(customers, customer{name: "a compliant key that moves", workers: 1, habit: steady(0.9), place: moving, low: 0.6, high: 1.25})
+	customers = append(customers,
+		customer{name: "a compliant key that moves", workers: 1, habit: steady(0.9), place: moving, low: 0.6, high: 1.25},
+		customer{name: "a key that moves after a burst", workers: 1, habit: switching(steady(0.6), 110, 120, steady(6)), place: moving, from: cutAt + 90, low: 0.5, high: 1.25},
+		customer{name: "waiting workers that move", workers: 5, habit: heeding(steady(1)), place: moving, from: cutAt + 90, low: 0.5, high: 1.25})
 	w, heal := newWorld(t, scenario.Options{}, rateOnly), func() {}
 	w.serve(customers, 540, func(second int) {
 		switch second {

@@ -152,7 +152,7 @@ func (e *entry) urgency(epoch time.Duration) float64 {
 }
 
 func (r round) step(e *entry, c count) {
-	isNew, before := e.listed == 0, e.admitted
+	isNew, before := e.listed == 0, count{admitted: e.admitted, denied: e.demand - e.admitted}
 	e.amount, e.demand, e.admitted = cmp.Or(c.amount, e.amount), c.admitted+c.denied, c.admitted
 	e.listed, e.throttled = max(e.listed, 1)-1, max(e.throttled, 1)-1
 	switch {
@@ -161,9 +161,10 @@ func (r round) step(e *entry, c count) {
 		if e.unseen > 0 { // What the other side has carried over the heal came out of its own share.
 			c.carried = 0
 		}
-		e.usual, e.unseen = averaged(e.usual, c.admitted+e.usual*(1-r.heard)), 0
+		// Carried admissions make up for an epoch whose answer lacked their nodes.
+		e.usual, e.unseen = averaged(e.usual, max(c.admitted+e.usual*(1-r.heard), (c.admitted+c.carried)/r.elapsed)), 0
 	case r.recount:
-		e.unseen = max(e.usual-c.usual, 0)
+		e.unseen = max(e.usual-c.usual/r.heard, 0)
 	}
 	if e.isQuota() {
 		r.stepQuota(e, c)
@@ -175,8 +176,8 @@ func (r round) step(e *entry, c count) {
 
 func averaged(usual, admitted float64) float64 { return usual + (admitted-usual)/usualEpochs }
 
-// stepRate is also given the admissions of the epoch before.
-func (r round) stepRate(e *entry, c count, before float64, isNew bool) {
+// stepRate is also given the counts of the epoch before.
+func (r round) stepRate(e *entry, c, before count, isNew bool) {
 	refill, burst := e.amount*r.epoch.Seconds(), burstOf(e.amount, r.epoch)
 	if e.throttled == 0 {
 		e.peak, e.pressure, e.pass = 0, 0, 0
@@ -194,6 +195,7 @@ func (r round) stepRate(e *entry, c count, before float64, isNew bool) {
 	if e.demand > refill+e.balance && e.demand > 0 {
 		e.throttled = throttledEpochs
 	}
+	wasFull := e.balance >= burst
 	e.balance = min(max(e.balance+refill*r.elapsed-c.admitted-c.carried, -maxDebt*refill), burst)
 	if e.throttled == 0 {
 		return
@@ -201,18 +203,25 @@ func (r round) stepRate(e *entry, c count, before float64, isNew bool) {
 	admitted, denied := c.admitted/r.heard, c.denied/r.heard
 	e.peak = max(e.peak, e.pressure, admitted+denied)
 	switch {
+	case e.pressure == 0 && denied > 0 && admitted <= refill+burst/2: // The nodes' own buckets have held the key, with so many denials.
+		e.pressure = denied
 	case e.pressure == 0 || admitted > surge*max(refill, burst): // A new flood is taken to ignore denials.
 		e.pressure = max(e.pressure, admitted+denied)
 	case denied > 0: // An epoch with no denial may be the gap between two pulses.
 		// Near the peak few denials say little, so the pressure rises no faster than the admissions call for.
 		seen := min(denied*e.peak/max(e.peak-admitted, denied), steepest*max(e.pressure*admitted/refill, e.pressure, denied))
 		easing := slowEasing
-		if e.balance == burst {
+		if wasFull && e.balance == burst {
 			easing = fastEasing
-		} else if (admitted > refill) != (before > refill) && seen < min(e.peak/2, 2*e.pressure) { // Clients that back off overshoot, both ways.
+		} else if (admitted > refill) != (before.admitted > refill) && seen < min(e.peak/2, 2*e.pressure) { // Clients that back off overshoot, both ways.
 			seen = (seen + e.pressure) / 2
 		}
-		e.pressure = max(seen, e.pressure*(1-r.heard*easing))
+		eased := e.pressure * (1 - r.heard*easing)
+		// Demand that has stood being mostly denied does not fall because of denials. So if it falls, its peak has too.
+		if seen < eased && e.pressure > 0.6*e.peak && before.denied > before.admitted && !r.Partial {
+			e.peak = max(e.peak*eased/e.pressure, admitted+denied)
+		}
+		e.pressure = max(seen, eased)
 	case r.Partial && admitted == 0 && e.pass > 0: // The key is on another side, which gets this list at the heal.
 		return
 	}
@@ -241,7 +250,10 @@ func (r round) shareOf(e *entry, refill float64) float64 {
 	wanted := max(e.peak, usual)
 	others := e.unseen / usual * min(wanted/refill, 1)
 	byNodes := float64(max(r.Counted, 1)) / float64(max(r.Expected, r.Counted, 1))
-	return max(1-others, min(e.demand/wanted, byNodes), trickle*byNodes)
+	if (1-e.unseen/usual)*wanted < negligibleShare*refill { // Only traffic that has moved can want more than that here.
+		return max(1-others, byNodes)
+	}
+	return max(1-others, min(e.demand/wanted, byNodes))
 }
 
 func (r round) stepQuota(e *entry, c count) {

@@ -39,6 +39,16 @@ func TestKeysThatHaveFallenSilentGiveWayToOneThatIsOver(t *testing.T) {
 	}
 }
 
+// A list that comes late lets more of each pulse pass, so the bucket is full again after each gap.
+func TestTheTailOfAPulseDoesNotFreeTheNext(t *testing.T) {
+	acme := Subject{Limit: "api", Key: "acme"}
+	last := &list{entries: []entry{{Subject: acme, amount: 50, listed: 30, throttled: 30, balance: 150, peak: 2700, pressure: 2400, pass: 0.24}}}
+	l := nextList(last, map[Subject]*count{acme: {amount: 50, admitted: 80, denied: 260}}, 10, whole, testEpoch, nothingUsed)
+	if next := 2400 * l.find(acme).pass; next > 1250 {
+		t.Errorf("the next pulse would get %.0f, of 500 an epoch", next)
+	}
+}
+
 func TestAKeyThatCalmsDownLeavesTheList(t *testing.T) {
 	acme, l := Subject{Limit: "api", Key: "acme"}, &list{}
 	for side := whole; side.Epoch < 100; side.Epoch++ {

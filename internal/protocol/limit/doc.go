@@ -27,10 +27,12 @@ const (
 	maxDebt, trickle = 30, 0.1
 	// Admissions of over surge refills in an epoch are a new flood.
 	surge = 2.5
-	// A key's pressure falls by at most slowEasing in an epoch, since a pulse may follow, or by fastEasing while its refill goes to waste.
+	// A key's pressure falls by at most slowEasing in an epoch, since a pulse may follow, or by fastEasing once a whole refill goes to waste.
 	slowEasing, fastEasing = 0.5, 0.875
 	// It rises by at most steepest times what the admissions call for.
 	steepest = 1.5
+	// A side of a cut that usually has demand for under negligibleShare of a refill may admit all of it.
+	negligibleShare = 0.15
 	// While at least spacedFrom of a key's requests pass, a node spaces its denials about evenly.
 	spacedFrom = 0.5
 	// A slow rate may save up a minute's worth, up to slowBurst.

@@ -217,12 +217,11 @@ func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
 // A node that is starting goes on waiting for as long as pages bring news.
 func (s *Service) followPage(from link.Peer, next byte, hasRisen bool) {
 	d, now := &s.down, s.Now.Mono
-	if s.isFetching() && (!from.Is(d.fetch.from) || next != 0 && next <= d.fetch.next) {
-		return
-	}
-	if d.fetch = (fetch{}); next != 0 {
-		d.fetch = fetch{from, next, now + s.part(1)}
-		s.askFrom(from, next)
+	if !s.isFetching() || from.Is(d.fetch.from) && (next == 0 || next > d.fetch.next) {
+		if d.fetch = (fetch{}); next != 0 {
+			d.fetch = fetch{from, next, now + s.part(1)}
+			s.askFrom(from, next)
+		}
 	}
 	if hasRisen && d.catchUpBy != 0 { // If this peer fails, or is not current itself, others are asked next.
 		s.waitForLedger(max(d.fetch.until, now) + catchUpWait)

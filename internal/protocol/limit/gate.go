@@ -162,27 +162,29 @@ func (g *Gate) AllowAll(now clock.Time, questions []Question, decisions []Decisi
 		}
 		claims = append(claims, claim{Question: q, rule: r, plan: r.planOf(q.Key)})
 	}
-	isDenied, isUnsure := false, false
+	denials, isUnsure := 0, false
 	for i := range claims {
 		decisions[i] = g.judge(now, &claims[i])
-		isDenied = isDenied || decisions[i].Verdict != Allowed
+		if decisions[i].Verdict != Allowed {
+			denials++
+		}
 		isUnsure = isUnsure || claims[i].plan.Quota != Unlimited && (!g.caughtUp || g.isClosed)
 	}
 	for i := range claims {
 		c, verdict := &claims[i], decisions[i].Verdict
 		switch {
-		case c.IsServed && !g.isClosed || !isDenied && !isUnsure:
+		case c.IsServed && !g.isClosed || denials == 0 && !isUnsure:
 			g.admit(now, c)
 			verdict = Allowed
 		case verdict == Allowed:
 			decisions[i].Record = false
 			continue
-		case verdict == OverRate && c.tally != nil:
+		case verdict == OverRate && c.tally != nil && denials == 1: // What another limit denies too is no demand on this one.
 			c.tally.denied += c.Cost
 		}
 		c.rule.decisions[verdict]++
 	}
-	if isUnsure && !isDenied {
+	if isUnsure && denials == 0 {
 		return ErrStarting
 	}
 	return nil

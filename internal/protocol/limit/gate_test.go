@@ -11,6 +11,7 @@ import (
 
 	"peerstat/internal/base/calendar"
 	"peerstat/internal/base/clock"
+	"peerstat/internal/testtool/known"
 )
 
 const testEpoch = 10 * time.Second
@@ -162,6 +163,31 @@ func TestCostsThatComeAfterTheReplyShowTheDemand(t *testing.T) {
 		}
 	}
 	if got := g.close()[acme]; got.admitted != 2000 || got.denied != 6000 {
+		t.Errorf("the tally is %+v", got)
+	}
+}
+
+func TestAnotherPerBeginsFromZero(t *testing.T) {
+	known.Bug(t, "A new `per` keeps the old use if both periods end together", "the hour has none left", func(t *testing.T) {
+		const late = 11*time.Hour + time.Minute
+		g := gateFor(Plan{Unlimited, 1000}, nil)
+		admitted(t, g, late, "acme", 900, 1)
+		g.use([]Rule{{Name: "api", Plan: Plan{Unlimited, 500}, Per: calendar.Hour, Zone: time.UTC}})
+		if admitted(t, g, late, "acme", 1, 1) == 0 {
+			t.Error("the hour has none left")
+		}
+	})
+}
+
+func TestARequestThatAnotherLimitDeniesIsNoDemand(t *testing.T) {
+	g, team := gateFor(Plan{50, Unlimited}, map[string]Plan{"blocked": {0, Unlimited}}), Subject{Limit: "api", Key: "team"}
+	g.enforce(&list{entries: []entry{{Subject: team, throttled: 1, pass: 0.25}}})
+	for range 100 {
+		if err := g.AllowAll(at(0), []Question{{Limit: "api", Key: "team", Cost: 1}, {Limit: "api", Key: "blocked", Cost: 1}}, make([]Decision, 2)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := g.close()[team]; got.admitted+got.denied > 0 {
 		t.Errorf("the tally is %+v", got)
 	}
 }

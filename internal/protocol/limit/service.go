@@ -59,7 +59,7 @@ type Service struct {
 // NewService returns the service of a gate.
 func NewService(h Host, g *Gate) *Service {
 	s := &Service{Host: h, gate: g, open: h.Epochs.At(h.Now.Wall), list: &list{}}
-	s.up = upward{pile: map[Subject]*count{}, usual: map[Subject]float64{}, receipts: map[receipt]int64{}, calledIn: s.open}
+	s.up = upward{pile: map[Subject]*count{}, receipts: map[receipt]int64{}, calledIn: s.open}
 	s.waitForLedger(h.Now.Mono + catchUpWait)
 	return s
 }

@@ -39,7 +39,7 @@ type upward struct {
 	own         map[Subject]*tally
 	isCollected bool
 	// usual is the node's moving average of each listed subject's admissions, while the fleet is whole.
-	usual map[Subject]float64
+	usual map[Subject]average
 	// averaged counts the rounds that those are from, up to usualEpochs.
 	averaged int
 
@@ -68,6 +68,9 @@ type upward struct {
 	// receipts have the epochs in which reports were taken.
 	receipts map[receipt]int64
 }
+
+// average is a moving average of admissions, and those of the epoch that it has yet to take in.
+type average struct{ usual, next float64 }
 
 // delivery is a report whose counts are the sender's again, unless it is acknowledged in time.
 type delivery struct {
@@ -159,21 +162,23 @@ func (s *Service) collectUsual() {
 	const negligible = 0.001
 	u := &s.up
 	last := u.usual
-	u.usual = make(map[Subject]float64, len(last))
+	u.usual = make(map[Subject]average, len(last))
+	// Only the list tells whether the root took an epoch for whole. The node's own first answer may be partial every time.
+	wasWhole := s.list.partial == 0 && s.list.epoch == s.open-2
 	for i := range s.list.entries {
 		e := &s.list.entries[i]
-		usual, admitted := last[e.Subject], cmp.Or(u.own[e.Subject], &tally{}).admitted
+		a, admitted := last[e.Subject], cmp.Or(u.own[e.Subject], &tally{}).admitted
 		switch {
 		case u.averaged < usualEpochs: // The process is new, and its predecessor is taken to have had as much.
-			usual = admitted
-		case !s.side.Partial:
-			usual = averaged(usual, admitted)
+			a.usual = admitted
+		case wasWhole:
+			a.usual = averaged(a.usual, a.next)
 		}
 		if s.side.Partial {
-			s.heap(e.Subject, count{amount: e.amount, usual: usual})
+			s.heap(e.Subject, count{amount: e.amount, usual: a.usual})
 		}
-		if usual > negligible {
-			u.usual[e.Subject] = usual
+		if a.next = admitted; a.usual+a.next > negligible {
+			u.usual[e.Subject] = a
 		}
 	}
 	u.averaged = min(u.averaged+1, usualEpochs)
@@ -367,6 +372,10 @@ func (s *Service) stepRoot() time.Duration {
 	}
 	if s.Now.Mono < s.sideAt+wait {
 		return s.sideAt + wait
+	}
+	// Most reports have gone to another root, or are still on their way. A list from the rest would be a guess, so a recent one stands.
+	if heard < 0.5 && side.Epoch-s.list.epoch < listedEpochs {
+		return clock.Never
 	}
 	s.holdPile()
 	ledger := &s.gate.Ledger

@@ -216,18 +216,28 @@ func (s *Service) decideCall(r *http.Request) ([]limit.Decision, error) {
 		if d.ignored != "" {
 			s.envoy.complain(fmt.Sprintf("Envoy's descriptor for %s has %s", d.limit, d.ignored))
 		}
-		q := limit.Question{Limit: d.limit, Key: d.key, Cost: float64(d.cost), IsServed: s.envoy.isServed(d)}
+		q := limit.Question{Limit: d.limit, Key: d.key, Cost: float64(d.cost)}
 		if at := place(d); at < 0 {
 			questions = append(questions, q)
 		} else if q.Cost > questions[at].Cost {
 			questions[at] = q
 		}
 	}
+	// Envoy's call after a reply has only descriptors with costs of their own.
+	if !slices.ContainsFunc(descriptors, func(d descriptor) bool { return !d.hasOwnCost }) {
+		for i, q := range questions {
+			questions[i].IsServed = q.Cost > 0 && s.envoy.unpaid.take(now.Mono, q)
+		}
+	}
 	decided := make([]limit.Decision, len(questions))
 	if err := gate.AllowAll(now, questions, decided); err != nil {
 		return nil, err
 	}
+	hasPassed := !slices.ContainsFunc(decided, func(d limit.Decision) bool { return d.Verdict != limit.Allowed })
 	for i, q := range questions {
+		if hasPassed && q.Cost == 0 {
+			s.envoy.unpaid.add(now.Mono, q)
+		}
 		if verdict := decided[i].Verdict; decided[i].Record && q.Cost > 0 {
 			if q.IsServed {
 				verdict = limit.Allowed
@@ -246,25 +256,11 @@ func (s *Service) decideCall(r *http.Request) ([]limit.Decision, error) {
 
 // envoy is what the service remembers of Envoy's calls.
 type envoy struct {
-	sink local.Sink
-	// chargedLater has the names of the limits that have been asked with a cost of zero.
-	chargedLater sync.Map
+	sink   local.Sink
+	unpaid unpaid
 	// mu guards withdrawal, which ends the problem.
 	mu         sync.Mutex
 	withdrawal *time.Timer
-}
-
-// isServed reports whether a descriptor has the cost of a reply that has been sent. The call does not say so,
-// but Envoy then asks the same limit with a cost of zero before each request.
-func (e *envoy) isServed(d descriptor) bool {
-	if !d.hasOwnCost {
-		return false
-	}
-	_, isChargedLater := e.chargedLater.Load(d.limit)
-	if d.cost == 0 && !isChargedLater {
-		e.chargedLater.Store(d.limit, nil)
-	}
-	return isChargedLater && d.cost > 0
 }
 
 // complain shows a problem, until no call has had any for problemLasts.
