@@ -53,3 +53,15 @@ func TestASitesMinuteTurnsFinalAfterACrashAndAStartWithNoUplink(t *testing.T) {
 	l.wantFinal(0, end, true)
 	l.wantFinal(0, end+time.Minute, true)
 }
+
+func TestForgettingARegionEndsTheWaitForItsNodesThatHaveAgedOut(t *testing.T) {
+	t.Parallel()
+	l := openLedger(t, inRegions(t, ordinary, 4, 2), nil, forgetting(false, 40*time.Second))
+	l.Kill(4)
+	l.run(100 * time.Second)
+	l.Kill(5)
+	l.run(30 * time.Second)
+	testtool.Must(t, l.forget(0, 1, 0))
+	l.run(4 * time.Minute)
+	l.wantFinal(0, l.minuteAgo(2*time.Minute), true)
+}

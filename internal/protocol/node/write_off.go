@@ -7,6 +7,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/summary"
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/own"
 	"peerstat/internal/protocol/recall"
@@ -145,6 +146,24 @@ func (n *Node) writeOffRegion(region string, nodes int, last int64) {
 	n.book.WriteOffRegion(w, first, last)
 	n.writeOffOwed(w, minutes, recent, settle.Minute)
 	n.writeOffOwed(w, (n.now.Wall - settle.LateFor).Truncate(24*time.Hour), minutes, settle.Hour)
+	n.writeOffLapsed(w.Region, last)
+}
+
+// writeOffLapsed writes off the nodes of a region that have aged out. No cover pays the claims on their names, and only the history lists those.
+func (n *Node) writeOffLapsed(region uint32, last int64) {
+	n.settlement.writingOff++
+	n.past.ReadLapsed(func(lapsed *summary.Debts) {
+		var nodes []debtor
+		for _, d := range cmp.Or(lapsed, new(summary.Debts)).Debtors {
+			if id := d.Nodes.First(); id.Region == region && d.Nodes.Depth() == ident.RangeDepth {
+				nodes = append(nodes, debtor{id: id})
+			}
+		}
+		n.lookUp(nodes, func(found []debtor) {
+			n.settlement.writingOff--
+			n.writeOff(found, last)
+		})
+	})
 }
 
 // writeOffOwed writes a region off in each step between two times that is owed, or in all if the history cannot be read.
