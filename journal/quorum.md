@@ -44,6 +44,14 @@ A node whose `--forget-after` is longer than its peers' said `awaited` after the
 The first two look just like the losing side of a cut. After nine epochs the agent reports `no_quorum`, with the `forget` commands that end the wait, and windows name the same nodes.
 A new process is awaited one epoch later. A label is about 9 bytes longer, and a silent node's entry always has it.
 
+| One run each, simulated | be262857 | With the rule |
+| --- | --- | --- |
+| The real day, 1,000 nodes: wait at p99, and bytes for each node | 3.26 s, 9.28 KB | 3.26 s, 9.26 KB |
+| The starved day, 1,000 nodes | 12.23 s, 5.13 KB | 12.76 s, 4.86 KB |
+| The queue run, twelve seeds: wait at p99 | 0.82 to 1.08 s | 0.68 to 1.02 s |
+
+No promise was broken in those. Seven real agents were upgraded and rolled back under load while a node aged out, and each minute was final and exact.
+
 ## The oracle
 
 `faults.TestRandomSchedulesAreTrueToTheirReceipts` has no model of the protocol. It cuts, moves nodes between sides, stops, crashes, adds names, starts nodes alone, swaps folders and mixes `--forget-after`.
