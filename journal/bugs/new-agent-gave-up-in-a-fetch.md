@@ -7,3 +7,5 @@
 **The fix.** It ends the fetch under way before it decides by what it has. News from any peer lengthens the wait. That can add 10 s for each page to its replies of 503.
 
 **Test.** The same one, unchanged.
+
+**On other seeds.** Of 25 runs, one had an agent reply 503 for over 80 s: no peer was current, and each always had news. A whole fetch now ends a wait of over a minute (`limit.TestAWholeFetchEndsALongWaitThoughPeersAlwaysHaveNews`). In another (`-seed 4`, at 9 s) an agent heard only from peers that were waiting too, gave up after 20 s as the manual says, and admitted a spent key. Letting it follow more referrals did not help.

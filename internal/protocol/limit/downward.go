@@ -19,7 +19,7 @@ const (
 	// ledgerWait is how long it waits from its first list, which shows that some node had the whole ledger.
 	// Its peers may have started with it, and have nothing more to send for a while.
 	ledgerWait = 20 * time.Second
-	// longestPause is how long a root that waits makes no list. The ledgers of busy peers always have news, so only a list may end the wait.
+	// longestPause is how long a root that waits makes no list.
 	longestPause = time.Minute
 	// overdue is the share of an epoch, from its answer, after which a node asks for the list.
 	overdue = 0.35
@@ -217,6 +217,10 @@ func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
 // A node that is starting goes on waiting for as long as pages bring news.
 func (s *Service) followPage(from link.Peer, next byte, hasRisen bool) {
 	d, now := &s.down, s.Now.Mono
+	// Busy peers always have news. If this node is the root they are not current either, so only a whole fetch can end its wait.
+	if d.catchUpBy != 0 && next == 0 && s.isFetching() && from.Is(d.fetch.from) && now >= d.waitingSince+longestPause {
+		s.caughtUp()
+	}
 	if !s.isFetching() || from.Is(d.fetch.from) && (next == 0 || next > d.fetch.next) {
 		if d.fetch = (fetch{}); next != 0 {
 			d.fetch = fetch{from, next, now + s.part(1)}
