@@ -55,7 +55,7 @@ No promise was broken in those. Seven real agents were upgraded and rolled back 
 ## The oracle
 
 `faults.TestRandomSchedulesAreTrueToTheirReceipts` has no model of the protocol. It cuts, moves nodes between sides, stops, crashes, adds names, starts nodes alone, swaps folders and mixes `--forget-after`.
-It found [a node that ran alone](bugs/a-node-that-ran-alone.md), and then the waits that our first fix for that caused.
+It found [a node that ran alone](bugs/a-node-that-ran-alone.md), and then the waits that our first fix for that caused. In one schedule a total that crossed a cut renewed the lease of a node that was already cut off, so that takes two in a row too.
 It lets the figures of written-off nodes change with no sign, since a live answer can bring them ahead of their rows.
 
 ## What is left

@@ -236,3 +236,17 @@ func TestOrdinaryChangesToAFleetNeedNoOperator(t *testing.T) {
 		})
 	})
 }
+
+// A node joins one that is cut off just after a close, and adds it to a quorum's total that the others never see.
+func TestATotalThatCrossesACutProlongsNoWait(t *testing.T) {
+	t.Parallel()
+	l := openLedger(t, inRegions(t, ordinary, 6), nil, forgetting(true, 2*time.Minute))
+	heal := l.Cut(scenario.Nodes(1))
+	aged := l.Close(l.At(l.Now())-1) + 2*time.Minute
+	l.until(l.Close(l.At(l.Now())+2) + 2*time.Second)
+	heal()
+	l.Cut(scenario.Nodes(1, 2))
+	if l.until(aged + time.Second); l.isAwaited(1) {
+		t.Error("the node takes itself for awaited after it has aged out")
+	}
+}

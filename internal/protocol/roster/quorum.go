@@ -125,8 +125,8 @@ func (r *Roster) dormantVoters(t *total.Total) int {
 	return t.Dormant * oneIf(t.Votes.Oldest-t.Votes.Lull < max(r.voter.lease, shortLease))
 }
 
-// Attend takes a majority's total that has this process, and reports whether that renews its place in the quorum.
-// It takes two to admit a process, because a node that changes sides can carry its peers' part of one total across a cut.
+// Attend takes a majority's total that has this process, and reports whether the quorum is sure to wait for it from then on.
+// That takes two in a row, as it does to admit a process, because a node that changes sides can carry its peers' part of one total across a cut.
 func (r *Roster) Attend(t *total.Total) (isRenewed bool) {
 	v := &r.voter
 	switch {
@@ -138,9 +138,11 @@ func (r *Roster) Attend(t *total.Total) (isRenewed bool) {
 	case !v.isVoter && v.proposedIn != t.Epoch-1:
 		v.proposedIn = max(v.proposedIn, t.Epoch)
 		return false
+	case v.isVoter && r.votedIn() < t.Epoch-1:
+		v.proposedIn = t.Epoch
 	}
 	r.renewVote(t.Epoch)
-	return true
+	return v.proposedIn != t.Epoch
 }
 
 func (r *Roster) renewVote(epoch int64) {
