@@ -26,6 +26,12 @@ What is absent must be known from somewhere else, and each kind has its source:
 | | Move back the whole query. | Rejected. It would also move `time()`, and selectors with an offset that need no moving. The innermost `@`, or else the outermost subquery, is moved. |
 | An alert's writers | Hold whenever a metric's coverage falls. | Rejected. A count of errors ends by not being written, and every such alert would last another hour. Counters are left out. |
 | | Compare with the fewest writers while the rule held. | Rejected. One writer's blip would hide the next hang. The count falls at once, and rises by a hundredth an epoch. |
+| | Compare the most writers in the rule's range, then and now, added up over whole metrics. | Built first, and wrong. [A tester broke it in five ways](bugs/an-alert-had-the-wrong-writers.md). Each alert now compares the most that it had with the newest epoch's. |
+| | Compare the newest epoch's, then and now. | Rejected. `max_over_time` holds on after the hang, so the silence would be taken for usual. |
+| | Count the nodes that do not write. | Rejected. New nodes of another service would hold every alert. Newcomers are expected to write only once a silence has been seen. |
+| A region that changed size in a window | Divide its fewest writers by its most expected. | Built first, and wrong. [It refused a healthy fleet](bugs/a-region-that-shrank-was-refused.md). |
+| | Divide by what its smallest epoch expected. | Rejected. It would pass a region that grew by nodes whose writers never started. |
+| | Add to its fewest writers the most that the fleet lacked. | Chosen. It is never too high, and is exact in a whole fleet. Passing on each region's own lowest epoch would be exact in all, and is left to do. |
 | Missing epochs under `min_coverage` | Give them a coverage of 0. | Rejected. Every window of a young fleet would show 0, and one restart would refuse a month. The share of epochs that are present must reach `min_coverage`. |
 | A sum that folding has cut short | Refuse any that is folded, as PromQL's safe routes do. | Rejected. The HTTP API gives bounds, and a large tenant's are close. What `match` is known to have must reach `min_coverage` of the most that it can. It had passed with any share. |
 | A day that has only a backfill | Call it converged, since no node was expected. | Rejected. A backfill that is half done looks the same, so a safe read would pass it. It stays partial, and the command says why. |

@@ -69,13 +69,26 @@ func (e *evaluation) outcomeOf(ctx context.Context, r *rule, converged bool) (o 
 		Short:  promquery.Short(e.notes) || r.reach.needsConverged() && promquery.Partial(e.notes),
 		Patchy: promquery.Patchy(e.notes),
 	}
-	o.Metrics, o.Writers = promquery.Writers(e.notes)
+	o.Writers = r.writersIn(promquery.WritersIn(e.notes))
 	if o.Holds, err = e.alertsOf(ctx, r, samples, now.Add(-r.Offset)); err != nil {
 		return o, err
 	}
 	quiet, err := e.heldByQuietCounters(ctx, r, o.Holds, now.Add(-r.Offset))
 	o.Holds = append(o.Holds, quiet...)
 	return o, err
+}
+
+// writersIn returns what counts the writers of each of a rule's alerts. The labels that the rule sets say nothing of those.
+func (r *rule) writersIn(all promquery.Writers) func(map[string]string) state.Writers {
+	return func(alert map[string]string) (w state.Writers) {
+		w.Metrics, w.Newest, w.Most = all.Of(func(label string) string {
+			if _, isSet := r.Labels[label]; isSet {
+				return ""
+			}
+			return alert[label]
+		})
+		return w
+	}
 }
 
 // every returns how many epochs lie between a rule's evaluations.

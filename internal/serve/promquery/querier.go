@@ -16,7 +16,6 @@ import (
 	"peerstat/api"
 	"peerstat/internal/base/clock"
 	"peerstat/internal/figures/query"
-	"peerstat/internal/figures/summary"
 	"peerstat/internal/host/budget"
 	"peerstat/internal/serve/render"
 )
@@ -39,6 +38,8 @@ type querier struct {
 	live, forRule bool
 	// listing is set if only the series' labels are wanted.
 	listing bool
+	// asConverged has partial figures listed under the names of converged ones.
+	asConverged bool
 	// safe, if not nil, has the query fail rather than give a result that may be short.
 	safe *safety
 
@@ -61,9 +62,7 @@ type querier struct {
 	notes notes
 	// found has the labels that selections rely on, and whether any metric that they read has each.
 	found map[string]bool
-	// writers is as countWriters leaves it.
-	writers map[summary.Key]int
-	claim   *budget.Claim
+	claim *budget.Claim
 	// bytes are those that it keeps, and made the most that the engine may make of labels.
 	bytes, made int
 	// samples is the most that the engine may come to hold of the selections, and steps of subqueries.
@@ -93,7 +92,7 @@ func (e *Engine) newQuerier(live bool) *querier {
 	}
 	return &querier{
 		LabelQuerier: storage.NoopQuerier(), calendar: calendar{clock.Epochs{Length: latest.Length}, newest},
-		view: e.view, live: live, forRule: e.live, notes: notes{}, found: map[string]bool{}, writers: map[summary.Key]int{},
+		view: e.view, live: live, forRule: e.live, notes: notes{}, found: map[string]bool{},
 		claim: e.view.Memory.For(budget.Reading),
 	}
 }
@@ -255,8 +254,10 @@ func (s *seriesSet) Warnings() annotations.Annotations {
 	for _, warning := range s.querier.unknownNames() {
 		all.Add(warning)
 	}
-	for metric, nodes := range s.querier.writers {
-		all.Add(writers{metric, nodes})
+	for _, one := range s.selections {
+		if one.writers != nil {
+			all.Add(one.writers)
+		}
 	}
 	return all
 }

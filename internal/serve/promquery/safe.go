@@ -73,7 +73,7 @@ func (q *querier) findRecent(ctx context.Context) error {
 	if q.safe == nil || q.safe.minCoverage == 0 {
 		return nil
 	}
-	lister := &querier{calendar: q.calendar, view: q.view, listing: true, notes: notes{}, claim: q.view.Memory.For(budget.Reading)}
+	lister := &querier{calendar: q.calendar, view: q.view, listing: true, asConverged: true, notes: notes{}, claim: q.view.Memory.For(budget.Reading)}
 	defer lister.claim.Release()
 	asker := map[*selection]*selection{}
 	for _, s := range q.those(func(s *selection) bool { return s.hasMetrics && s.metrics() == nil && s.measured.epochs() > 0 }) {

@@ -41,6 +41,8 @@ type selection struct {
 	needed, measured span
 	// recent are the metrics that findRecent has found.
 	recent []string
+	// writers is as countWriters leaves it.
+	writers *tally
 
 	// known has each family that passes, and in it the place in series of each text of labels that has been seen, or skipped.
 	known  map[string]map[string]int

@@ -87,7 +87,7 @@ func (q *querier) newRow(ctx context.Context, figures agent.Result, selections [
 		metrics := s.metricsOf(figures)
 		if !q.forRule && !q.listing {
 			s.seekLabels(metrics)
-		} else if q.forRule && !s.isCounter() && s.measures(r.span) {
+		} else if q.forRule && s.hasMetrics && !s.isCounter() && figures.Total != nil && s.measures(r.span) {
 			s.countWriters(figures, metrics)
 		}
 		if minute := q.MinuteOf(r.first); r.last >= q.oldestLive() && s.uses(q.minutes(minute, minute+1)) {
@@ -138,6 +138,9 @@ func (s *selection) valuesOf(ctx context.Context, r agent.Result, metrics []*sum
 	}
 	out := &share{span: spanOf(r), status: a.Status, values: make([]float64, 0, len(s.series))}
 	subject := prom.Subject{Answer: a, Query: q, Share: 1}
+	if s.asConverged && a.Status == api.Partial {
+		subject.Answer.Status = api.Converged
+	}
 	if !s.listing {
 		subject.Share = min(float64(s.behind(0).epochs())/float64(out.epochs()), 1)
 	}

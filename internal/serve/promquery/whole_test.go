@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"peerstat/internal/figures/summary"
 )
 
@@ -73,7 +75,7 @@ func TestARuleIsToldHowManyNodesItsReadingsComeFrom(t *testing.T) {
 		`rate(` + counter + `[2m]) or peerstat_fleet_per_second{metric="requests"}`: 0,
 	} {
 		_, notes, err := NewLive(s.view).Instant(t.Context(), query, now)
-		if _, nodes := Writers(notes); err != nil || nodes != want {
+		if _, _, nodes := WritersIn(notes).Of(labels.EmptyLabels().Get); err != nil || nodes != want {
 			t.Errorf("%s has %d writers, want %d (%v)", query, nodes, want, err)
 		}
 	}
@@ -87,5 +89,20 @@ func TestASafeRateNeedsOnlyTheHistoryOfItsRange(t *testing.T) {
 		if r := s.get("query", "query", query, "time", stamp(now)); r.Code != http.StatusServiceUnavailable {
 			t.Errorf("%s gives %s", query, r.Data)
 		}
+	}
+}
+
+func TestASafePatternMissesADeadMetricAfterAPartialEpoch(t *testing.T) {
+	s := newScript(t, func(epoch int64, _ string) []*summary.Batch {
+		counters := map[string]uint64{"requests_static": 20, "requests_api": 180}
+		if epoch >= ago(3*time.Minute) {
+			delete(counters, "requests_api")
+		}
+		return []*summary.Batch{{Counters: counters}}
+	})
+	s.prefix, s.cut, s.owes = safePrefix, span{ago(2 * time.Minute), ago(2 * time.Minute)}, true
+	r := s.get("query", "query", `sum(peerstat_fleet_per_second{metric=~"requests_.*"})`, "time", stamp(now))
+	if !strings.Contains(r.Error, `"requests_api" comes whole from 0`) {
+		t.Errorf("the reply is %d: %s%s", r.Code, r.Error, r.Data)
 	}
 }

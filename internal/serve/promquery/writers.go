@@ -10,48 +10,137 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"peerstat/internal/agent"
+	"peerstat/internal/figures/match"
 	"peerstat/internal/figures/summary"
 )
 
-// writers is a live engine's note of the most nodes that reported a metric in any epoch that a query measures.
-type writers struct {
-	metric summary.Key
-	nodes  int
+// A source is what a selector takes of one metric. It has a region if the selector tells regions apart.
+type source struct {
+	summary.Key
+	region, matchers string
 }
 
-func (w writers) Error() string {
-	return fmt.Sprintf("%d nodes reported the %v %q", w.nodes, w.metric.Kind, w.metric.Name)
+// A turnout is how many nodes reported a source: in the last epoch that had it, and at most. Silent is the fewest counted nodes that did not.
+type turnout struct {
+	epoch               int64
+	nodes, most, silent int
+}
+
+func (t turnout) with(other turnout) turnout {
+	if other.epoch > t.epoch {
+		t, other = other, t
+	}
+	t.most, t.silent = max(t.most, other.most), min(t.silent, other.silent)
+	return t
+}
+
+// A tally is a live engine's note of the writers of one selection, up to an epoch that counted so many nodes.
+type tally struct {
+	*selector
+	origin   string
+	epoch    int64
+	counted  int
+	turnouts map[source]turnout
+}
+
+// Error tells it from all others, since notes with one text replace each other.
+func (t *tally) Error() string {
+	return fmt.Sprintf("a tally of writers (%p)", t)
 }
 
 // Is makes it an info.
-func (writers) Is(target error) bool { return target == annotations.PromQLInfo }
+func (*tally) Is(target error) bool { return target == annotations.PromQLInfo }
 
-// countWriters notes how many nodes of the selection's regions reported each of some metrics.
+func (t *tally) reach(epoch int64, counted int) {
+	if epoch > t.epoch {
+		t.epoch, t.counted = epoch, counted
+	}
+}
+
+func (t *tally) add(from source, one turnout) {
+	if before, has := t.turnouts[from]; has {
+		one = one.with(before)
+	}
+	t.turnouts[from] = one
+}
+
+// countWriters notes how many nodes reported the selection's series of each of some metrics.
 func (s *selection) countWriters(r agent.Result, metrics []*summary.Metric) {
+	if s.writers == nil {
+		s.writers = &tally{selector: s.selector, origin: s.origin, turnouts: map[source]turnout{}}
+	}
+	s.writers.reach(r.Epoch, r.Total.Counted)
+	var matchers match.Set
+	if len(s.users) > 0 {
+		matchers = s.queryOf(r, metrics).Match
+	}
+	writersOf := func(m *summary.Metric) int {
+		if len(matchers) == 0 {
+			return m.Nodes
+		}
+		return m.Query(nil, matchers, 0).Total.Nodes
+	}
+	text := fmt.Sprint(s.regions, s.users)
 	for _, m := range metrics {
 		if m.Kind == summary.Counter || m.Kind.IsLate() {
 			continue
 		}
-		nodes := m.Nodes
-		for _, region := range r.Regions {
-			if share, _ := region.Figures.Metric(m.Kind, m.Name); share != nil && !s.regions.Matches(func(string) string { return region.Name }) {
-				nodes -= share.Nodes
+		nodes := map[string]int{}
+		if r.Regions == nil || !s.byRegion() && len(s.regions) == 0 {
+			nodes[""] = writersOf(m)
+		} else {
+			for _, region := range r.Regions {
+				if share, _ := region.Figures.Metric(m.Kind, m.Name); share != nil && s.regions.Matches(func(string) string { return region.Name }) {
+					if !s.byRegion() {
+						region.Name = ""
+					}
+					nodes[region.Name] += writersOf(share)
+				}
 			}
 		}
-		s.writers[m.Key] = max(s.writers[m.Key], nodes)
+		for region, n := range nodes {
+			s.writers.add(source{m.Key, region, text}, turnout{r.Epoch, n, n, r.Total.Counted - n})
+		}
 	}
 }
 
-// Writers returns how many metrics with readings the results of a live engine rest on, and how many nodes reported each, added up.
-func Writers(notes annotations.Annotations) (metrics, nodes int) {
-	most := map[summary.Key]int{}
+// Writers has a tally for each selector that some results of a live engine rest on, by its origin.
+type Writers map[string]*tally
+
+// WritersIn gathers the tallies among some notes. A recorded series has one for each time at which it was evaluated.
+func WritersIn(notes annotations.Annotations) Writers {
+	all := Writers{}
 	for _, note := range notes {
-		if w, is := errors.AsType[writers](note); is {
-			most[w.metric] = max(most[w.metric], w.nodes)
+		if t, is := errors.AsType[*tally](note); is {
+			if all[t.origin] == nil {
+				all[t.origin] = &tally{selector: t.selector, turnouts: map[source]turnout{}}
+			}
+			all[t.origin].reach(t.epoch, t.counted)
+			for from, one := range t.turnouts {
+				all[t.origin].add(from, one)
+			}
 		}
 	}
-	for _, n := range most {
-		nodes += n
+	return all
+}
+
+// Of returns how many metrics a series with some labels may rest on, and adds up their writers: in the newest epoch, and the
+// most of any epoch less the nodes that have gone since. Of a selector that passes its metric, it rests only on that, and only in its region.
+func (w Writers) Of(valueOf func(label string) string) (metrics, newest, most int) {
+	metric, region := valueOf(metricLabel), valueOf(regionLabel)
+	own := tally{turnouts: map[source]turnout{}}
+	for _, t := range w {
+		isNamed := metric != "" && t.passes(metricLabel, metric)
+		for from, one := range t.turnouts {
+			if isNamed && from.Name != metric || region != "" && from.region != "" && from.region != region {
+				continue
+			}
+			own.reach(t.epoch, t.counted)
+			own.add(from, one.with(turnout{epoch: t.epoch, silent: t.counted}))
+		}
 	}
-	return len(most), nodes
+	for _, one := range own.turnouts {
+		newest, most = newest+one.nodes, most+max(min(one.most, own.counted-one.silent), one.nodes)
+	}
+	return len(own.turnouts), newest, most
 }

@@ -111,7 +111,7 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 	if q.ByRegion {
 		for _, part := range b.inOrder(v.regions, figures) {
 			part.Figures.Selected = figures.Selected
-			b.addRegion(&out, part)
+			b.addRegion(&out, part, v.expectedIn(part))
 		}
 	}
 	if q.Match.Steps() > 0 && ctx.Err() != nil {
@@ -175,13 +175,13 @@ func addWindow(out *api.Answer, r agent.Result) {
 }
 
 // addRegion adds one region's share to an answer.
-func (b *builder) addRegion(out *api.Answer, r node.RegionFigures) {
+func (b *builder) addRegion(out *api.Answer, r node.RegionFigures, of expectation) {
 	figures := r.Figures
 	var whom summary.Head
 	if len(figures.Summaries) > 0 {
 		whom = figures.Summaries[0].Head
 	}
-	of, within := expectation{nodes: mostExpected(r)}, scope{regions: []node.RegionFigures{r}, part: true}
+	within := scope{regions: []node.RegionFigures{r}, part: true}
 	share := api.RegionAnswer{Region: region(r.Region), Metrics: b.metrics(figures, of, whom, within)}
 	// A metric that the fleet's merge dropped has no figure to add up to.
 	keepThoseOf(share.Gauges, out.Gauges)

@@ -96,6 +96,24 @@ func (e expectation) shareOf(m *summary.Metric) summary.Coverage {
 	return summary.Coverage{Whole: m.Whole(), Expected: e.nodes}
 }
 
+// within returns the expectation of a part of the fleet, which expected least in the epoch that counted the fewest, and at most most.
+// The part's lowest epoch is not kept. But where a metric had the fewest writers, the part lacked no more of them than the fleet ever did.
+func (e expectation) within(fleet, part series.Figures, least, most int) expectation {
+	of := expectation{nodes: most}
+	if least >= most {
+		return of
+	}
+	of.lowest = map[summary.Key]summary.Coverage{}
+	for m := range part.Metrics() {
+		if all, _ := fleet.Metric(m.Kind, m.Name); all != nil {
+			share := e.shareOf(all)
+			lacking := (share.Expected - share.Whole) * e.nodes / max(share.Expected, 1)
+			of.lowest[m.Key] = summary.Coverage{Whole: m.Whole(), Expected: min(max(m.Whole()+lacking, least), most)}
+		}
+	}
+	return of
+}
+
 // metrics renders the figures of whom, who are some of the expected nodes.
 func (b *builder) metrics(figures series.Figures, of expectation, whom summary.Head, within scope) api.Metrics {
 	all := noMetrics()

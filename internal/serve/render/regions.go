@@ -74,6 +74,7 @@ func (v *Verdict) narrow(r agent.Result, q query.Query) (reason string) {
 		})
 	}
 	v.figures = series.Figures{Summaries: lanes, Selected: v.figures.Selected}
+	v.of = v.ofFleet.within(v.fleet, v.figures, v.Counts.Expected, v.of.nodes)
 
 	whom := lanes[0]
 	v.Counts.Feeding, v.Counts.Incomplete = &whom.Feeding, whom.Incomplete

@@ -37,6 +37,9 @@ type Verdict struct {
 	figures series.Figures
 	regions []node.RegionFigures
 	of      expectation
+	// fleet and ofFleet are those before any region is selected.
+	fleet   series.Figures
+	ofFleet expectation
 	// unplaced is how many expected nodes are in no listed region, and may be in one that the query selects.
 	unplaced int
 }
@@ -57,6 +60,7 @@ func judge(r agent.Result, q query.Query, narrows bool) Verdict {
 		setRegions(&v.Counts, r.Window.Regions, r.Window.Others, q.RegionCounts)
 		v.of = expectation{max(r.Window.Expected, r.Window.MostExpected), r.Window.Lowest}
 	}
+	v.fleet, v.ofFleet = v.figures, v.of
 	var why string
 	switch {
 	case fewestCounted(r.Figures) == 0 && (r.Window == nil || r.Window.Counted > 0): // A window may have writes of epochs that count no node, and is then partial.
@@ -116,6 +120,11 @@ func (v *Verdict) chooseRegions(all []node.RegionFigures, chosen match.Set) {
 
 func mostExpected(r node.RegionFigures) int { return max(r.Expected, r.MostExpected) }
 
+// expectedIn returns what the coverage of a region's metrics is a share of.
+func (v *Verdict) expectedIn(r node.RegionFigures) expectation {
+	return v.ofFleet.within(v.fleet, r.Figures, r.Expected, mostExpected(r))
+}
+
 // shortRegion says which of the chosen regions is partial, or returns "". A small one can be cut off while the fleet is converged.
 func (v *Verdict) shortRegion(fleet series.Figures) string {
 	for _, r := range v.regions {
@@ -169,7 +178,7 @@ func (v *Verdict) shortfall(q query.Query) string {
 	default:
 		for _, r := range v.regions {
 			r.Figures.Selected = v.figures.Selected
-			if why := uncovered(names, r.Figures, expectation{nodes: mostExpected(r)}, r.Region, q); why != "" && mostExpected(r) > 0 {
+			if why := uncovered(names, r.Figures, v.expectedIn(r), r.Region, q); why != "" && mostExpected(r) > 0 {
 				return fmt.Sprintf("%sin the region %q, %s", below, r.Name, why)
 			}
 		}

@@ -17,6 +17,7 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 )
 
 var oneRequest = &summary.Batch{Counters: map[string]uint64{"requests": 1}}
@@ -72,6 +73,54 @@ func TestRegionsAreJudgedByWhatWasAskedForAndExpected(t *testing.T) {
 			}
 		}
 	}
+}
+
+// scaledIn is a window in which sin went from most nodes to 3, and fra had 40. The fleet's lowest epoch lacked some writers.
+func scaledIn(t *testing.T, most, lacking int) reading {
+	r := fleetIn(t, 0, total.Region{Name: "fra", Counted: 40, Expected: 40}, total.Region{Name: "sin", Counted: 3, Expected: 3})
+	r.Regions[1].MostExpected = most
+	r.Window = &node.Window{Epochs: 60, Counted: 43, Expected: 43, MostExpected: 40 + most, Lowest: map[summary.Key]summary.Coverage{
+		{Kind: summary.Counter, Name: "requests"}: {Whole: 40 + most - lacking, Expected: 40 + most},
+	}}
+	return r
+}
+
+func wantSafeIn(t *testing.T, r reading, refusal string) {
+	t.Helper()
+	for _, raw := range []string{`by=region`, `match=region="sin"`, `match=region="sin"&by=region`} {
+		q, err := query.Parse("safe=true&metric=requests&"+raw, "safe")
+		testtool.Must(t, err)
+		a, _, err := build(t.Context(), r, q)
+		testtool.Must(t, err)
+		for _, reason := range []string{a.Reason, Judge(r.Result, q).Refusal} {
+			if (reason == "") != (refusal == "") || !strings.Contains(reason, refusal) {
+				t.Errorf("%s is refused with %q, want %q", raw, reason, refusal)
+			}
+		}
+		for _, region := range a.Regions {
+			if got := region.Counters["requests"].Coverage; got != 1 {
+				t.Errorf("%s gives %s a coverage of %v", raw, region.Name, got)
+			}
+		}
+	}
+}
+
+func TestARegionThatChangedSizeLacksNoMoreThanTheFleetDid(t *testing.T) {
+	wantSafeIn(t, scaledIn(t, 6, 0), "")
+	wantSafeIn(t, scaledIn(t, 6, 2), "3 of 5")
+	wantSafeIn(t, scaledIn(t, 4, 2), "3 of 4")
+}
+
+func TestARegionThatChangedSizeIsNotBlamedForAnothersGap(t *testing.T) {
+	known.Bug(t, "A safe window by region can be refused after a region changed size", "3 of 4 expected", func(t *testing.T) {
+		r := scaledIn(t, 6, 1)
+		r.Regions[0].Figures.Summaries = []*summary.Summary{fleetOf(t, 1, 39, oneRequest)}
+		q, err := query.Parse(`safe=true&metric=requests&by=region`, "safe")
+		testtool.Must(t, err)
+		if why := Judge(r.Result, q).Refusal; why != "" {
+			t.Error(why)
+		}
+	})
 }
 
 func TestAWindowsMissingEpochsCountAgainstItsLeastCoverage(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"peerstat/internal/testtool"
 )
 
-// The epochs count 6 of 12 and 5 of 5.
+// The epochs count 6 of 12 and 5 of 5. Of the region it is known only that it had at least 5, and lacked at most 6.
 func TestAWindowsCoverageIsNeverAboveItsLowestEpochs(t *testing.T) {
 	batch := &summary.Batch{Counters: map[string]uint64{"requests": 1, "striped": 1}}
 	window, err := summary.Over(fleetOf(t, 1, 6, batch), fleetOf(t, 2, 5, batch))
@@ -25,7 +25,7 @@ func TestAWindowsCoverageIsNeverAboveItsLowestEpochs(t *testing.T) {
 	r.Regions = []node.RegionFigures{{Region: total.Region{Name: "region", Counted: 5, Expected: 5}, Figures: r.Figures, MostExpected: 12}}
 	a, _, err := build(t.Context(), r, query.Query{ByRegion: true})
 	testtool.Must(t, err)
-	if a.Counters["requests"].Coverage != 0.5 || a.Counters["striped"].Coverage != 5.0/12 || a.Regions[0].Counters["requests"].Coverage != 5.0/12 {
+	if a.Counters["requests"].Coverage != 0.5 || a.Counters["striped"].Coverage != 5.0/12 || a.Regions[0].Counters["requests"].Coverage != 5.0/11 {
 		t.Errorf("the counters are %+v, and the regions %+v", a.Counters, a.Regions)
 	}
 	a, _, err = build(t.Context(), r, query.Query{MinCoverage: 0.9})

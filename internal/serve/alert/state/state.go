@@ -38,8 +38,10 @@ type Alert struct {
 	Sight uint32 `json:",omitzero"`
 	// Patchy is set if the figures have been so whenever the rule has held.
 	Patchy bool `json:",omitzero"`
-	// Writers is the Outcome's at Seen, but rises only slowly, since some metrics come from other nodes in every epoch.
+	// Writers is the most that it had at Seen, but rises only slowly, since some metrics come from other nodes in every epoch.
 	Writers int `json:",omitzero"`
+	// Silenced is set if some of them were silent when the rule was last evaluated, and it did not hold.
+	Silenced bool `json:",omitzero"`
 	// Receivers must be told what was so at Due. Told has the last epoch of which each was.
 	Due  int64            `json:",omitzero"`
 	Told map[uint32]int64 `json:",omitempty"`
@@ -127,8 +129,33 @@ type Outcome struct {
 	Short, Blind, Failed bool
 	// Patchy says that some of the counted nodes have lost input. In some fleets that is always so.
 	Patchy bool
-	// Metrics is how many it has readings of, apart from counters, and Writers adds up the nodes that reported each.
-	Metrics, Writers int
+	// Writers, unless it is nil, counts those of an alert with some labels.
+	Writers func(labels map[string]string) Writers
+}
+
+// Writers adds up the nodes that reported each of so many metrics, apart from counters: in the newest epoch that a rule
+// has read, and in the one that had the most.
+type Writers struct{ Metrics, Newest, Most int }
+
+func writersOf(a *Alert, outcomes []Outcome) (all Writers) {
+	for _, o := range outcomes {
+		if o.Writers != nil {
+			w := o.Writers(a.Labels)
+			all = Writers{all.Metrics + w.Metrics, all.Newest + w.Newest, all.Most + w.Most}
+		}
+	}
+	return all
+}
+
+// lacks reports whether a hundredth of an alert's writers are silent, now that so many nodes are counted.
+func (a *Alert) lacks(w Writers, nodes int) bool {
+	want := a.Writers
+	if joined := nodes - a.Nodes; joined < 0 { // Nodes that have gone count as lost, unless they were retired.
+		want += joined * max(w.Metrics, 1)
+	} else if a.Silenced { // Newcomers do not stand in for the silent.
+		want += joined * a.Writers / max(a.Nodes, 1)
+	}
+	return w.Newest < want && 100*(want-w.Newest) >= min(a.Writers, a.Nodes)
 }
 
 // Apply takes the outcomes of all the rules that have one id. Their alerts go on while any of them would keep them.
@@ -138,7 +165,7 @@ func (s *State) Apply(rule uint32, side Side, outcomes ...Outcome) {
 	for _, o := range outcomes {
 		all.For, all.KeepFiringFor, all.Reach = max(all.For, o.For), max(all.KeepFiringFor, o.KeepFiringFor), max(all.Reach, o.Reach)
 		all.Short, all.Blind, all.Failed = all.Short || o.Short, all.Blind || o.Blind, all.Failed || o.Failed
-		all.Patchy, all.Metrics, all.Writers = all.Patchy || o.Patchy, all.Metrics+o.Metrics, all.Writers+o.Writers
+		all.Patchy = all.Patchy || o.Patchy
 		for _, found := range o.Holds {
 			found.Rule, found.Active, found.LeastCut, found.Patchy = rule, s.Epoch, side.Cut, true
 			key := found.Key()
@@ -151,7 +178,8 @@ func (s *State) Apply(rule uint32, side Side, outcomes ...Outcome) {
 	}
 	for key, a := range s.Open {
 		if holding[key] != nil {
-			a.Writers = min(all.Writers, cmp.Or(a.Writers, all.Writers)+1+all.Writers/100)
+			most := writersOf(a, outcomes).Most
+			a.Writers, a.Silenced = min(most, cmp.Or(a.Writers, most)+1+most/100), false
 		}
 		switch {
 		case holding[key] != nil && a.Fired == 0 && len(outcomes) > 1:
@@ -159,6 +187,7 @@ func (s *State) Apply(rule uint32, side Side, outcomes ...Outcome) {
 		case holding[key] != nil:
 			a.Since = nil
 		case a.Rule == rule && !all.Failed:
+			a.Silenced = a.lacks(writersOf(a, outcomes), side.Nodes)
 			s.lapse(key, a, all, side)
 		}
 	}
@@ -216,8 +245,7 @@ func (s *State) inDoubt(a *Alert, o Outcome, side Side) bool {
 		counted = 0
 	}
 	lost := side.Lost(counted, s.Epoch-o.Reach)
-	silenced := a.Writers - o.Writers - max(o.Metrics, 1)*max(a.MostNodes-side.Nodes, 0) // Nodes that have gone count as lost, unless they were retired.
-	return o.Blind || o.Short || o.Patchy && !a.Patchy || silenced > 0 && 100*silenced >= a.Writers ||
+	return o.Blind || o.Short || o.Patchy && !a.Patchy || a.Silenced ||
 		100*max(lost, side.Missing-a.Missing, side.Cut-a.LeastCut) >= side.Expected
 }
 
@@ -266,7 +294,9 @@ func (s *State) Merge(other *State) (knewMore bool) {
 			mine.Active, mine.Fired, mine.LeastCut = min(mine.Active, theirs.Active), min(mine.Fired, theirs.Fired), min(mine.LeastCut, theirs.LeastCut)
 			if theirs.Seen > mine.Seen {
 				mine.Seen, mine.Lapsed, mine.Nodes, mine.Missing, mine.Sight = theirs.Seen, theirs.Lapsed, theirs.Nodes, theirs.Missing, theirs.Sight
-				mine.Writers = theirs.Writers
+				mine.Writers, mine.Silenced = theirs.Writers, theirs.Silenced
+			} else if theirs.Seen == mine.Seen && other.Epoch > s.Epoch {
+				mine.Silenced = theirs.Silenced
 			}
 			mine.Due, mine.MostNodes = max(mine.Due, theirs.Due), max(mine.MostNodes, theirs.MostNodes)
 			mine.Patchy = mine.Patchy && theirs.Patchy

@@ -1,6 +1,10 @@
 package state
 
-import "testing"
+import (
+	"testing"
+
+	"peerstat/internal/testtool/known"
+)
 
 func TestAnAlertOutlastsTheSilenceOfItsWriters(t *testing.T) {
 	type epoch struct {
@@ -19,12 +23,15 @@ func TestAnAlertOutlastsTheSilenceOfItsWriters(t *testing.T) {
 		"its node is retired":              {[]epoch{{true, 4, 4}, {false, 3, 3}}, false},
 		"only some nodes ever write":       {[]epoch{{true, 9, 2}, {false, 9, 2}}, false},
 		"nodes without writers join":       {[]epoch{{true, 4, 4}, {false, 9, 4}}, false},
+		"a writer joins during the hang":   {[]epoch{{true, 5, 5}, {false, 5, 4}, {false, 6, 4}, {false, 6, 5}}, true},
+		"it is back after such a join":     {[]epoch{{true, 5, 5}, {false, 5, 4}, {false, 6, 5}, {false, 6, 6}}, false},
+		"it hangs after another has left":  {[]epoch{{true, 5, 5}, {true, 4, 4}, {false, 4, 3}}, true},
 		"one epoch had unusually many":     {[]epoch{{true, 900, 500}, {true, 900, 560}, {false, 900, 505}}, false},
 	} {
 		s := New()
 		for _, e := range c.epochs {
 			s.Epoch++
-			o := Outcome{Every: 1, Metrics: min(e.writers, 1), Writers: e.writers}
+			o := Outcome{Every: 1, Writers: func(map[string]string) Writers { return Writers{min(e.writers, 1), e.writers, e.writers} }}
 			if e.holds {
 				o.Holds = []*Alert{{Labels: map[string]string{"alertname": "Slow"}}}
 			}
@@ -34,4 +41,40 @@ func TestAnAlertOutlastsTheSilenceOfItsWriters(t *testing.T) {
 			t.Errorf("if %s, the alert fires: %v", name, fires)
 		}
 	}
+}
+
+func TestEachAlertOfARuleIsHeldForItsOwnWriters(t *testing.T) {
+	s := New()
+	side := Side{Nodes: 4, Expected: 4, DoubtFor: 360, Lost: func(int64, int64) int { return 0 }}
+	apply := func(writers map[string]Writers, holds bool) {
+		o := Outcome{Every: 1, Writers: func(labels map[string]string) Writers { return writers[labels["metric"]] }}
+		for metric := range writers {
+			if holds {
+				o.Holds = append(o.Holds, &Alert{Labels: map[string]string{"metric": metric}})
+			}
+		}
+		s.Epoch++
+		s.Apply(1, side, o)
+	}
+	apply(map[string]Writers{"recovers": {1, 4, 4}, "hangs": {1, 4, 4}, "hung in range": {1, 3, 4}, "one of many": {31, 124, 124}}, true)
+	apply(map[string]Writers{"recovers": {1, 4, 4}, "hangs": {1, 3, 4}, "hung in range": {1, 3, 3}, "one of many": {31, 123, 123}}, false)
+	for _, a := range s.All() {
+		if metric := a.Labels["metric"]; a.Firing() == (metric == "recovers") {
+			t.Errorf("the alert of the metric that %s fires: %v", metric, a.Firing())
+		}
+	}
+}
+
+func TestAWriterThatJoinsAsAnotherHangsDoesNotEndItsAlert(t *testing.T) {
+	known.Bug(t, "An alert can end when its writer hangs, if others seem to take its place", "it is resolved", func(t *testing.T) {
+		s, o := New(), Outcome{Every: 1, Holds: []*Alert{{}}, Writers: func(map[string]string) Writers { return Writers{1, 5, 5} }}
+		for _, nodes := range []int{5, 6} {
+			s.Epoch++
+			s.Apply(1, Side{Nodes: nodes, Expected: nodes, DoubtFor: 360, Lost: func(int64, int64) int { return 0 }}, o)
+			o.Holds = nil
+		}
+		if len(s.Ended) > 0 {
+			t.Error("it is resolved")
+		}
+	})
 }
