@@ -70,6 +70,10 @@ These decisions shape the rest.
 | --- | --- |
 | [settlement](settlement.md) | How does every logged write reach the history once, without harming the live answer? |
 | [settled-windows](settled-windows.md) | How does a window know what it lacks, and when is it final? |
+| [quorum](quorum.md) | Which side of a partition may do what cannot be undone? |
+| [confirmed-reads](confirmed-reads.md) | Can replicas confirm a read, so that the sides of a cut agree at once? Tried, and not kept. |
+| [the-ceilings-of-a-row](the-ceilings-of-a-row.md) | How does whatever is confirmed fit a stored row? |
+| [one-judgement-of-whole-figures](one-judgement-of-whole-figures.md) | Where is a figure judged to be whole? |
 | [final-from-evidence](final-from-evidence.md) | Why do only the processes' rows make a minute final? |
 | [a-name-with-two-processes](a-name-with-two-processes.md) | Who is owed when a name is reused, and its first process may only be cut off? |
 | [whom-a-window-waits-for](whom-a-window-waits-for.md) | When does the wait for a silent node end, and how does a window name it? |
@@ -161,6 +165,8 @@ These decisions shape the rest.
 | [dense-writes](dense-writes.md) | Which writes does a busy host lose, and what does an agent cost? |
 | [sockets-and-specifications](sockets-and-specifications.md) | What did the code wrongly assume of its formats and sockets? |
 | [fleet-wide-limits](fleet-wide-limits.md) | How is a key held to a rate or a quota with no central service? |
+| [clients-that-react-to-denials](clients-that-react-to-denials.md) | How is a rate held for clients that wait or back off? |
+| [a-sum-for-each-root](a-sum-for-each-root.md) | How can the use that two roots book add up? Designed, and not built. |
 | [packaging](packaging.md), [kubernetes](kubernetes.md) | How is it shipped? |
 | [what-tidying-can-shrink](what-tidying-can-shrink.md) | How much of the protocol is copied or dead, and why is the demo a program of its own? |
 

@@ -6,13 +6,100 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
-| [measuring-0.2.0](../measuring-0.2.0.md#random-faults) | A node whose clock alone steps back just after a close calls that answer final early, and `peerstat-lab fuzz` fails such a schedule. Among thousands of sites, a cut-off side can expect a few more nodes than exist. |
-| [the-write-log](../the-write-log.md) | After a crash on a full disk, retries of logged writes can get 400 in place of `duplicate`. An outside check of fa3e640c failed on three such replies. Windows had each write once. |
+| [measuring-0.2.0](../measuring-0.2.0.md#random-faults) | Among thousands of sites, a cut-off side can expect a few more nodes than exist. |
 | [the-fleets-problems](../the-fleets-problems.md) | With about 900 crashed names, `members` can run out of time, and count half of the running nodes as unheard. |
-| [a-backlog-that-outlasted-its-promise](a-backlog-that-outlasted-its-promise.md) | By the code, a recorder that is behind does not flag a metric that first appears in its backlog. |
 | [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | A day that e10c37fd had half evicted can lose late writes. |
+| [envoys-failed-calls-passed](envoys-failed-calls-passed.md) | Costs that Envoy reports 8 s or more after admitting a request make a rate's minutes swing between 0.1 and 1.6 of the limit. |
+| [retries-after-a-crash-on-a-full-disk](retries-after-a-crash-on-a-full-disk.md) | After a second restart, numbers below a lost write get 400 again. |
+| [namesakes-whose-seats-were-lost](namesakes-whose-seats-were-lost.md) | After most disks are lost at once, later minutes stay owed until `forget`. Its test accepts that wait. |
 | [wakes-at-heavy-loss](wakes-at-heavy-loss.md) | At 60% loss nodes take so much CPU that some schedules cannot be simulated in three minutes. |
 | [untraced-under-overload](untraced-under-overload.md) | Some faults were seen under load, and not traced. |
+
+## Mended since 0.2.0
+
+An entry says so if part of its fault is left.
+
+- [A backfill stood twelve times as high in the step in which the fleet began](a-backfill-in-the-fleets-first-step.md)
+- [A backfill of many names](a-backfill-of-many-names.md)
+- [A backfill that outran memory](a-backfill-that-outran-memory.md)
+- [A follower threw away a backlog that its agent refused for now](a-backlog-that-an-older-agent-refused.md)
+- [A binary position was confirmed and changed](a-binary-position-that-changed.md)
+- [A client's text set a line's fields](a-clients-text-that-set-a-field.md)
+- [A recorder's Close sent nothing at SIGTERM](a-close-whose-context-had-ended.md)
+- [StatsD miscounted where a colon met tags in the name](a-colon-beside-tags-in-a-name.md)
+- [A compressed log gave counts, and a scale was ignored](a-compressed-log-that-counted.md)
+- [`forget --keep` gave up a node that was running](a-count-that-dropped-a-running-node.md)
+- [A write dated at midnight was in the day before](a-date-in-the-day-before.md)
+- [Writes in a folder that was seen only briefly were not awaited](a-folder-that-was-seen-briefly.md)
+- [Windows waited for a node of a region that had been forgotten](a-forgotten-region-that-was-still-awaited.md)
+- [A former name that was forgotten too soon](a-former-name-that-was-forgotten.md)
+- [A scraped gap went unflagged after one still scrape](a-gap-after-a-still-scrape.md)
+- [An OTLP gauge that moved between series counted twice](a-gauge-that-moved-between-series.md)
+- [A held alert lapsed in Alertmanager](a-held-alert-lapsed-in-alertmanager.md)
+- [A stand-in passed for proof that no node had aged out](a-lapse-out-of-reach.md)
+- [A leap year's last day hung a read](a-leap-years-last-day-hung-a-read.md)
+- [A metric that first appeared in a recorder's backlog was not missed](a-metric-that-began-in-a-backlog.md)
+- [A scraped metric's gap was flagged only at its ends](a-metric-that-left-a-scraped-page.md)
+- [A new stream got an old epoch, and an old one lost a missed epoch](a-new-stream-got-an-old-epoch.md)
+- [A node that had run alone paid every other node's debts](a-node-that-ran-alone.md)
+- [A number that passed a full metric](a-number-that-passed-a-full-metric.md)
+- [One gzipped reply stopped a plain log](a-plain-log-that-passed-for-compressed.md)
+- [A probe after the goodbyes](a-probe-after-the-goodbyes.md)
+- [A quick job's total was left out](a-quick-jobs-total.md)
+- [A region that was down passed for empty](a-region-that-was-down-passed-for-empty.md)
+- [A rename to a retired name](a-rename-to-a-retired-name.md)
+- [A restore that read a log again](a-restore-that-read-a-log-again.md)
+- [A rollout went on past a batch that was cut off](a-rollout-past-a-batch-that-was-cut-off.md)
+- [A service's clients could choose the route label](a-route-that-a-client-chose.md)
+- [A row that was too large](a-row-that-was-too-large.md)
+- [A safe pattern lost a metric](a-safe-pattern-lost-a-metric.md)
+- [A safe rate needed the minutes before its range](a-safe-rate-needed-minutes-before-its-range.md)
+- [An epoch between a process's first two OTLP reports was short](a-short-epoch-between-first-reports.md)
+- [A side of a cut made itself a quorum](a-side-that-made-itself-a-quorum.md)
+- [A slow webhook's last word was out of date](a-slow-webhooks-last-word.md)
+- [A start in a stop's last moment](a-start-in-a-stops-last-moment.md)
+- [A stream exited with 0 after its new series were left out](a-stream-whose-new-series-were-left-out.md)
+- [A tail blamed the wrong region](a-tail-blamed-the-wrong-region.md)
+- [A recorder's tail went to the next minute after a pause](a-tail-that-waited-for-a-paused-agent.md)
+- [A view gave an old answer as converged after a pause](a-view-that-was-stale-after-a-pause.md)
+- [An alert ended when its writer hung](an-alert-ended-when-its-writer-hung.md)
+- [A step back of the clock made an answer final early](an-answer-that-was-final-early.md)
+- [An unreadable row passed for an empty one](an-unreadable-row-passed-for-an-empty-one.md)
+- [Busy quotas starved later keys](busy-quotas-starved-later-keys.md)
+- [Clients that wait lifted their rate](clients-that-wait-lifted-their-rate.md)
+- [The words of custom log formats moved](custom-formats-whose-words-moved.md)
+- [A cut site denied a compliant key](cut-site-denied-a-compliant-key.md)
+- [Hours that were dropped for room turned final after a restart](dropped-hours-after-a-restart.md)
+- [Entries that a start could not read](entries-that-a-start-could-not-read.md)
+- [Envoy's failed calls passed](envoys-failed-calls-passed.md)
+- [Flags that safe reads passed](flags-that-safe-reads-passed.md)
+- [Two holes in the checker of windows](holes-in-the-checker-of-windows.md)
+- [A lost root refilled a quota](lost-root-refilled-a-quota.md)
+- [Scraping within its ceilings took an agent to 1.3 GB](many-large-pages.md)
+- [Minutes that were owed to nobody](minutes-owed-to-nobody.md)
+- [Evicted minutes passed for whole, and whole ones for evicted](minutes-that-passed-for-whole.md)
+- [A new agent gave up in the middle of a fetch](new-agent-gave-up-in-a-fetch.md)
+- [The long views listed outages twice, and from before the fleet began](outages-that-were-listed-twice.md)
+- [Positions that did not fit a row](positions-that-did-not-fit-a-row.md)
+- [PromQL differed from Prometheus](promql-differed-from-prometheus.md)
+- [A quick rotation of keys reset quotas](quick-rotation-reset-quotas.md)
+- [A recorder moved an epoch's last readings into the next minute](readings-that-slipped-into-the-next-minute.md)
+- [Recipes that passed without figures, or failed with them](recipes-that-passed-without-figures.md)
+- [Replies that a stop waited for](replies-that-a-stop-waited-for.md)
+- [Requests got round the proxies](requests-got-round-the-proxies.md)
+- [Requests' lines were passed over in silence](requests-that-a-log-passed-over.md)
+- [Retries after a crash on a full disk](retries-after-a-crash-on-a-full-disk.md)
+- [A scale-in passed for a cut](scale-in-passed-for-a-cut.md)
+- [Silent keys crowded the list](silent-keys-crowded-the-list.md)
+- [Slow links forked the ledger](slow-links-forked-the-ledger.md)
+- [Two slow requests passed for a writer's buffer](slow-requests-that-passed-for-a-buffer.md)
+- [StatsD refused counters whose last tag ended in a number](statsd-tags-that-end-in-a-number.md)
+- [A rollback left sums short for good](sums-of-a-rolled-back-release.md)
+- [Two folders of one fleet](two-folders-of-one-fleet.md)
+- [Two forms of syslog's header were not known](two-forms-of-syslogs-header.md)
+- [Uneven traffic passed its rate in a cut](uneven-traffic-in-a-cut.md)
+- [The dashboard hid alerts, steps and totals](what-the-dashboard-hid.md)
+- [Windows that said too little](windows-that-said-too-little.md)
 
 ## Wrong figures and status
 
@@ -34,10 +121,10 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [an-at-inside-a-subquery](an-at-inside-a-subquery.md) | Nested subqueries with `@` gave nothing. |
 | [a-refused-name-that-was-new](a-refused-name-that-was-new.md) | A rare counter lacked a refused write, and nothing was flagged. It is open, since the fix held alerts. |
 | [a-move-that-paid-a-dead-nodes-debt](a-move-that-paid-a-dead-nodes-debt.md) | After a change of regions, owed minutes turned final and short. |
-| [a-return-that-paid-a-dead-nodes-debt](a-return-that-paid-a-dead-nodes-debt.md) | Nodes that were back after hours made a dead newcomer's minute final and short. It is open. |
+| [a-return-that-paid-a-dead-nodes-debt](a-return-that-paid-a-dead-nodes-debt.md) | Nodes that were back after hours made a dead newcomer's minute final and short. |
 | [a-restart-just-before-a-heal](a-restart-just-before-a-heal.md) | A site that had restarted in a cut called its stale minute final. |
-| [owed-after-a-boot-in-1970](owed-after-a-boot-in-1970.md) | After a boot with all clocks far behind, those minutes stayed owed. It is open. |
-| [untaken-after-a-long-outage](untaken-after-a-long-outage.md) | After an outage of over a week, `leave` reported a loss that had not happened. It is open. |
+| [owed-after-a-boot-in-1970](owed-after-a-boot-in-1970.md) | After a boot with all clocks far behind, those minutes stayed owed. |
+| [untaken-after-a-long-outage](untaken-after-a-long-outage.md) | After an outage of over a week, `leave` reported a loss that had not happened. |
 | [a-rule-over-epochs-that-had-gone](a-rule-over-epochs-that-had-gone.md) | A rule's rate was half the truth on a calm fleet. |
 | [a-backfilled-windows-rate](a-backfilled-windows-rate.md) | A backfilled day's rate was 198 a second for 0.58. |
 | [minutes-that-were-lived-again](minutes-that-were-lived-again.md) | Final minutes grew with no sign when all clocks went back. |
@@ -45,7 +132,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [final-in-a-large-fleet](final-in-a-large-fleet.md) | No minute of 100,000 agents turned final, and under steady crashes they were late. |
 | [a-label-that-lost-to-a-live-answer](a-label-that-lost-to-a-live-answer.md) | After a lost disk, a label lacked writes that had survived. It is open in part. |
 | [four-leads-on-windows](four-leads-on-windows.md) | A minute was final while a stopped node delivered, and others were late or stayed owed. |
-| [a-stop-that-a-blackout-erased](a-stop-that-a-blackout-erased.md) | After a crash of all, minutes were owed for a node that had just stopped. It is open. |
+| [a-stop-that-a-blackout-erased](a-stop-that-a-blackout-erased.md) | After a crash of all, minutes were owed for a node that had just stopped. |
 | [a-senders-clock-that-stepped-back](a-senders-clock-that-stepped-back.md) | An OTLP epoch had 7,566 for 5,000. |
 | [equal-deltas-that-were-confirmed](equal-deltas-that-were-confirmed.md) | Two deltas got 200, and counted once. |
 | [two-nodes-that-changed-places](two-nodes-that-changed-places.md) | An alert ended when one node came back as the slow one went. |
@@ -148,7 +235,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [rows-that-left-a-busy-host-late](rows-that-left-a-busy-host-late.md) | Machines that vanished 4 to 6 s after a close lost its writes. |
 | [slices-that-passed-for-alike](slices-that-passed-for-alike.md) | Two metrics disagreed in a final minute. |
 | [rows-forgotten-for-want-of-descriptors](rows-forgotten-for-want-of-descriptors.md) | Rows that could not be read passed for absent. |
-| [another-fleets-rows](another-fleets-rows.md) | An agent whose `--data-dir` could not be listed answered from another fleet's rows. It is open. |
+| [another-fleets-rows](another-fleets-rows.md) | An agent whose `--data-dir` could not be listed answered from another fleet's rows. |
 | [a-restart-while-the-clocks-were-ahead](a-restart-while-the-clocks-were-ahead.md) | A restart with all clocks 60 days ahead deleted the history. It is open for new disks. |
 | [a-rollback-after-a-crash](a-rollback-after-a-crash.md) | e10c37fd lacked the writes that only a crashed agent's log had. |
 | [a-page-fault-on-a-hung-disk](a-page-fault-on-a-hung-disk.md) | A disk that hung under a read of cold rows stopped its agent. |
@@ -240,7 +327,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it showed |
 | --- | --- |
 | [for-through-a-cut-of-all-links](for-through-a-cut-of-all-links.md) | A page came after 75 s, with `for: 40s`. It is open. |
-| [a-missed-epoch-that-is-told-once](a-missed-epoch-that-is-told-once.md) | A stream ended an epoch on an event that was not final. It is open. |
+| [a-missed-epoch-that-is-told-once](a-missed-epoch-that-is-told-once.md) | A stream ended an epoch on an event that was not final. |
 | [two-leads-on-connectors](two-leads-on-connectors.md) | PromQL lacked a dated write, and a scraped minute lacked `incomplete`. |
 | [the-starved-days-spike](the-starved-days-spike.md) | Open: the spike's epoch ends whole less often than on e10c37fd. |
 | [stripes-inside-a-cut](stripes-inside-a-cut.md) | Labelled metrics were missing inside a cut. |
@@ -350,7 +437,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | V5 | [Empty stand-ins for keepers were believed](empty-stand-ins-were-believed.md) | Mended | `faults.TestAFinalMinuteKeepsItsDatedWritesOrReopensInACut` |
 | V6 | [A final minute shrank when a region went](a-minute-shrank-when-a-region-went.md) | Mended | `faults.TestAMinuteDoesNotShrinkWhenARegionTakesItsRowsAway` |
 | V7 | [A sum with one keeper](a-sum-with-one-keeper.md) | Mended | `settle.TestARowAboveTheRegionIsSoonWithKeepersInTwoRegions` |
-| V8 | [Stops that hide a restart in a cut](stops-that-hide-a-restart-in-a-cut.md) | In part | `faults.TestASiteThatBootsBeforeItsUplinkLeavesNoFinalMinuteShort`; `faults.TestInputWithNoReceiptIsAwaitedFromASiteThatBootsBeforeItsUplink`, expected to fail |
+| V8 | [Stops that hide a restart in a cut](stops-that-hide-a-restart-in-a-cut.md) | In part | `faults.TestASiteThatBootsBeforeItsUplinkLeavesNoFinalMinuteShort`; `faults.TestInputWithNoReceiptIsAwaitedFromASiteThatBootsBeforeItsUplink` |
 | V9 | [The minute in which a node aged out was final](the-minute-of-ageing-out.md) | Mended | `faults.TestTheMinuteInWhichANodeAgesOutIsNotFinal` |
 | V10 | [An old folder that spoke for another](an-old-folder-that-spoke-for-another.md) | Mended | `faults.TestAnOldFolderDoesNotSpeakForTheEpochsOfAnother` |
 | V11 | [Nodes that stalled once outranked a window's worst](the-worst-node-of-a-window.md) | Mended | `summary.TestAStallInOneEpochDoesNotOutrankAWindowsWorstNode` |
@@ -407,14 +494,14 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | W7 | [A label lacked writes that had survived](a-label-that-lost-to-a-live-answer.md) | In part | `summary.TestNoReadingCountsTwiceHoweverTheViewsAreCoarsened`; `faults.TestAMinuteKeepsWhatAnAnswerCountedThoughItsRowIsLost`, expected to fail |
 | W8 | [A process that reports to several agents is mostly unflagged among thousands](../one-process-on-several-agents.md) | Open | `summary.TestOneStraySenderIsFoundAmongManyProcesses`, expected to fail |
 | W9 | [Minutes lacked writes while no keeper answered](keepers-behind-a-sync.md) | Mended | `rowstore.TestRowsAreReadWhileAWriteWaitsForTheDisk` |
-| W10 | [Minutes that stay owed](minutes-that-stay-owed.md) | In part | `faults.TestAMinuteForWhichNothingIsDueTurnsFinal`, expected to fail |
+| W10 | [Minutes that stay owed](minutes-that-stay-owed.md) | In part | `faults.TestAMinuteForWhichNothingIsDueTurnsFinal` |
 | W11 | [A rule's rate is too high after late growth, and ranges omit epochs](a-rule-over-epochs-that-had-gone.md) | In part. A bare total still jumps. | `alert.TestLateGrowthRaisesNoRateAboveTheTruth` |
 | W12 | [`expected` can be too low among many regions](places-that-were-expected-twice.md) | In part. Nodes that start on 25870f5 during an upgrade were not tried. | `faults.TestRandomSidesOfManySitesExpectTheFleet` |
 | W13 | [`expected` can be too high](places-that-were-expected-twice.md) | In part | `faults.TestRandomSidesOfManySitesExpectTheFleet` |
 | W14 | [`/v1/missing` can be short in wide fleets, and a region with no name cannot be forgotten](limits-that-had-no-test.md) | In part | `faults.TestAListSaysThatItLacksSitesThatHaveLeft`; `faults.TestASiteThatIsGoneWithItsNeighboursCanBeForgotten`, expected to fail |
 | W15 | [A follower's short backlog, or an epoch's last lines, land in a later epoch](a-backlog-in-the-next-minute.md) | Mended, but for an epoch's last half second | `logfeed.TestABacklogKeepsItsOwnMinuteAndEntersNoLiveAnswer` |
 | W16 | [Gauge series past a ceiling fell silent with no flag](gauge-series-past-the-ceiling.md) | In part. A small Unix buffer and a forgotten sender cannot be told. | `statsd.TestAGaugeWithSeriesThatCannotBeMissedIsFlagged` |
-| W17 | [A first OTLP delta can be an old total, and mixed units add up](two-units-that-add-up.md) | Open. Both are flagged. Rejecting such deltas lost true ones. | `render.TestAMetricInTwoUnitsHasNoFigureThatMixesThem`, expected to fail |
+| W17 | [A first OTLP delta can be an old total, and mixed units add up](two-units-that-add-up.md) | Open. Both are flagged. Rejecting such deltas lost true ones. | `render.TestAMetricInTwoUnitsHasNoFigureThatMixesThem` |
 | W18 | [Nodes ended on different answers beside one saved total](an-answer-that-was-not-yet-final.md) | Gone. No live answer has saved readings any more. | None |
 | W19 | [A restart keeps a new Prometheus series at 0](first-samples.md) | Open | `prom.TestARestartDoesNotProlongAFirstSample`, expected to fail |
 | W20 | Healthy OTLP workers with no id are flagged | Open. No new attempt. | `otlp.TestWorkersThatReportSomeTensOfMillisecondsApartAreNotFlagged`, expected to fail |
@@ -433,7 +520,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | L11 | [Answers lack writes when most clocks run off](../counting-clocks.md) | Open. No new attempt. | `faults.TestAnswersHaveEachWriteWhileMostClocksRunOff`, expected to fail |
 | L12 | [A follower or StatsD leaves lines out, flagged](../which-bytes-are-unread.md) | In part | `follow.TestAFollowerMayStartInsideACopytruncateOfAnUnreadLog` |
 | L13 | [Alerts past their ceilings](alerts-past-their-ceilings.md) | A limit | `alert.TestEachSetOfRulesHasASenderInALargeFleet`, expected to fail |
-| C1 | [Memory passes 128 MB](copies-of-large-rows.md) | In part | `peerstat.TestEveryLoadAtOnceExhaustsNothing`, expected to fail |
+| C1 | [Memory passes 128 MB](copies-of-large-rows.md) | In part | `peerstat.TestEveryLoadAtOnceExhaustsNothing` |
 | C2 | [Schedules at 60% loss take minutes to simulate](wakes-at-heavy-loss.md) | In part | `sim.TestHeavyLossWakesNodesSeldom` |
 | C3 | A recorded datagram is taken again after a restart or a clock step | Open. A fix needs a new format, or a wait at every start. | `link.TestANewProcessTakesNothingFromAClockThatIsAhead`, expected to fail |
 | C4 | [Slow stops on busy hosts](slow-stops-on-busy-hosts.md) | In part | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts`; `faults.TestAStopOnBusyHostsTakesAtMostTwiceAsLong`, expected to fail |
@@ -451,12 +538,12 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 | T9 | Stars with a slow or late hub end short | Open. No new attempt. | `faults.TestEveryStarThatTurnsSlowKeepsAWholeStripe`, expected to fail |
 | T10 | [Slow links pass for a queue](a-maker-with-no-way-out.md) | In part | `faults.TestAStripeTakesTheWayOutThatItsHeadlineFound`; `faults.TestTheStripeOfAHeadlinesMakerFindsItsOneLink`, expected to fail |
 | T11 | A latecomer is left out behind slow links | Open. No new attempt. | `faults.TestALatecomerIsCountedThoughOthersRevisedASlowRootsTotal`, expected to fail |
-| T12 | A restarted node with one contact misses an extra epoch | Open. No new attempt. | `faults.TestARestartedNodeFindsTheOneContactThatItReaches`, expected to fail |
+| T12 | A restarted node with one contact misses an extra epoch | Mended | `faults.TestARestartedNodeFindsTheOneContactThatItReaches` |
 | T13 | Epochs of 1 s cannot go round a fault | Open. No new attempt. | `faults.TestTheLongestChainCountsEveryNodeOfAShortEpoch`, expected to fail |
 | T14 | [Narrow links and deep queues drop nodes](queues-and-narrow-links.md) | Open | `faults.TestADeepQueueLeavesNobodyOut`, expected to fail |
 | T15 | [Reads fail along chains, or behind a NAT that changes ports](a-giver-that-was-asked-too-late.md) | In part | `bench.TestAScheduleThatOnceLostAKeepersReply`; `faults.TestLabelledMetricsAreReadByRegionAlongAChain`, expected to fail |
 | T16 | [A side behind a restarted carrier](a-side-behind-a-restarted-carrier.md) | Mended | `faults.TestRestartedCarriersBringNoLatecomersIn` |
-| T17 | [After a pause, a stream's last event may not be final](a-missed-epoch-that-is-told-once.md) | Open. No new attempt. | `httpapi.TestAMissedEpochIsToldOnceItCanBeFetched`, expected to fail |
+| T17 | [After a pause, a stream's last event may not be final](a-missed-epoch-that-is-told-once.md) | Mended | `httpapi.TestAMissedEpochIsToldOnceItCanBeFetched` |
 | F1 | [A test of a deploy on busy hosts fails in some draws](slow-stops-on-busy-hosts.md) | Mended: 34 draws of 34 pass | `faults.TestWindowsOutliveADeployAndAScaleInOnBusyHosts` |
 | F2 | [A test of memory failed in one run of eight](memory-of-large-rows.md) | In part | `peerstat.TestWindowsOverNewSeriesExhaustNothing` |
 | F3 | [A test of a lone survivor fails in one draw of 60](untraced-under-overload.md) | Open | `faults.TestALoneSurvivorThatIsBackWithinHalfAnEpochTakesTheReadings` |
@@ -520,7 +607,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [A restart just before a heal](a-restart-just-before-a-heal.md) | Mended | `faults.TestASiteThatRestartsJustBeforeAHealCallsNoStaleMinuteFinal` |
 |  | [A restart while the clocks were ahead](a-restart-while-the-clocks-were-ahead.md) | Mended | `settle.TestTheHistoryOutlastsARestartAfterABackfillByWrongClocks`, `settle.TestTheHistoryOutlastsNewDisksWhileTheClocksAreWrong` |
 |  | [A restore on new addresses had no final minute](a-restore-on-new-addresses.md) | Mended | `faults.TestAFleetThatIsRestoredElsewhereAwaitsItsOriginalsUntilAnOperatorVouches` |
-|  | [A return that paid a dead node's debt](a-return-that-paid-a-dead-nodes-debt.md) | Open | `faults.TestNodesThatAreBackAfterHoursPayNoDebtOfANewcomer`, expected to fail |
+|  | [A return that paid a dead node's debt](a-return-that-paid-a-dead-nodes-debt.md) | Mended | `faults.TestNodesThatAreBackAfterHoursPayNoDebtOfANewcomer` |
 |  | [A rollback after a crash lacks the crash's log](a-rollback-after-a-crash.md) | Mended | `peerstat.TestLoggedWritesOutlastACrashAndARollbackToe10c37fd` |
 |  | [A rollout went on past agents that refused writes](a-rollout-past-agents-that-refused-writes.md) | Mended | `agent.TestAgentsThatRefuseWritesStopARollout` |
 |  | [A key rotation on a full disk orphaned the history](a-rotation-on-a-full-disk.md) | Mended | `agent.TestTheSavedHistoryFollowsAKeyThatCameWhileTheDiskFailed` |
@@ -534,13 +621,13 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [The demo blamed its agents for its own stall](a-stalled-demo.md) | Mended | `demo.TestAStallExcusesNoWrongAnswer` |
 |  | [A follower that had read everything said that it had left lines](a-stop-at-the-end-of-a-backlog.md) | Mended | `logfeed.TestAnOldBacklogOnlySettlesAtItsOwnTimeOrFlagged` |
 |  | [A stop on a slow disk](a-stop-on-a-slow-disk.md) | Mended | `peerstat.TestAScaleInLosesNoReadingAndEndsConverged` |
-|  | [Minutes were owed for a node that had stopped just before a blackout](a-stop-that-a-blackout-erased.md) | Open | `faults.TestMinutesAreFinalAfterAStopAndThenABlackout`, expected to fail |
+|  | [Minutes were owed for a node that had stopped just before a blackout](a-stop-that-a-blackout-erased.md) | Mended | `faults.TestMinutesAreFinalAfterAStopAndThenABlackout` |
 |  | [A stop that waited for a refused minute](a-stop-that-waited-for-a-refused-minute.md) | Mended | `settle.TestABusyHostStopsOnceAPeerHasTheHourOfAnOldMinute` |
 |  | [A stop with no taker](a-stop-with-no-taker.md) | Mended | `check.TestNodesThatKnowTheirDisksGoEraseNoRows` |
 |  | [A strained node behind a slow link offered nothing](a-strained-node-behind-a-slow-link.md) | Mended | `sim.TestNodesThatTakeDatagramsInBatchesKeepEveryPromise` |
 |  | [A total that was absent across a crash](a-total-that-was-absent-across-a-crash.md) | Mended | `otlp.TestATotalThatIsAbsentAcrossACrashIsNotNew` |
 |  | [A wide histogram in the log](a-wide-histogram-in-the-log.md) | Mended | `summary.TestLoggedBatchesGiveTheSameSummary` |
-|  | [Absences from a clock that was ahead](absences-from-a-clock-that-was-ahead.md) | In part | `faults.TestACutOffNodeIsOwedAfterAllClocksHaveBeenAhead`; `faults.TestACutOffNodeIsOwedInTheMinuteThatTheClocksComeBackTo`, expected to fail |
+|  | [Absences from a clock that was ahead](absences-from-a-clock-that-was-ahead.md) | In part | `faults.TestACutOffNodeIsOwedAfterAllClocksHaveBeenAhead`; `faults.TestACutOffNodeIsOwedInTheMinuteThatTheClocksComeBackTo` |
 |  | [An alert that a forgotten node held](an-alert-held-by-a-forgotten-node.md) | Mended | `alert.TestANodeThatIsNoLongerExpectedIsNotLostFromARange` |
 |  | [An `@` inside a subquery was read at a wrong time](an-at-inside-a-subquery.md) | Mended | `promquery.TestAnAtThatTheEngineWouldMisplaceIsRefused` |
 |  | [Nodes awaited themselves after a change of epoch length](an-epoch-length-that-was-undone.md) | Mended | `faults.TestAFleetWithANewEpochLengthOwesNothing` |
@@ -549,7 +636,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [Any read of an old window was final](an-old-window-was-always-final.md) | Mended | `faults.TestStandInsForKeepersProveNothing` |
 |  | [An old write that left after its number](an-old-write-that-left-after-its-number.md) | Mended | `faults.TestAWriteOfAnyAgeLeavesItsNodeAtTheClose` |
 |  | [An upgrade on empty disks awaited a process that had stopped](an-upgrade-that-awaited-its-predecessor.md) | Mended | `own.TestAPredecessorOfTheLastReleaseIsAwaitedOnlyIfItDidNotStop` |
-|  | [A data directory that could not be listed gave another fleet's rows](another-fleets-rows.md) | Open | `agent.TestADataDirectoryThatCouldNotBeReadGivesNoOtherFleetsFolders`, expected to fail |
+|  | [A data directory that could not be listed gave another fleet's rows](another-fleets-rows.md) | Mended | `agent.TestADataDirectoryThatCouldNotBeReadGivesNoOtherFleetsFolders` |
 |  | [Copies that filled a narrow link](copies-that-filled-a-narrow-link.md) | Mended | `faults.TestNarrowLinksMakeAnswersLateAndNodesSendNoMore` |
 |  | [The dashboard inside a cut, and what it keeps fresh](dashboard-in-a-cut.md) | Mended | None |
 |  | [A minute from live answers lacked its dated writes](dated-writes-behind-live-answers.md) | Mended | `past.TestAMinuteWhoseAnswersCountMoreKeepsItsDatedWrites` |
@@ -575,7 +662,7 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [Old minutes that crowded out the history](old-minutes-that-crowded-out-the-history.md) | Mended | `settle.TestAnOldMinuteIsTakenWithItsHour` |
 |  | [After hours of downtime, a node's last minutes stayed untaken](old-minutes-that-were-never-taken.md) | Mended | `settle.TestTheLastMinuteOfAFleetThatWasDownForHoursIsTaken` |
 |  | [One hung disk took the history from every node](one-hung-disk-took-the-history.md) | Mended | `settle.TestAKeeperWhoseDiskHangsLeavesReadsToTheOthers` |
-|  | [Owed after a boot in 1970](owed-after-a-boot-in-1970.md) | Open | `faults.TestMinutesAreFinalAfterABootWithClocksWeeksBehind`, expected to fail |
+|  | [Owed after a boot in 1970](owed-after-a-boot-in-1970.md) | Mended | `faults.TestMinutesAreFinalAfterABootWithClocksWeeksBehind` |
 |  | [Reports that waited out an outage landed in one minute](reports-that-waited-out-an-outage.md) | Mended | `otlp.TestReportsThatWaitedOutAnOutageReachTheirOwnMinutes` |
 |  | [Requests that a peer took along](requests-that-a-peer-took-along.md) | Mended | `audit.TestSettlingAuditOfStops` |
 |  | [Alerts were resolved on figures that lacked their nodes](resolved-on-a-range-that-lacked-nodes.md) | Mended | `alert.TestARestartResolvesNoRuleThatReadsItLater` |
@@ -593,8 +680,8 @@ A bug that is mended *in part* has a rest that is in the [known issues](../../do
 |  | [Two leads on connectors](two-leads-on-connectors.md) | Mended | `promquery.TestAQueryOfTheNewestMinutesWarnsOfDatedWrites` |
 |  | [An alert ended when two nodes changed places](two-nodes-that-changed-places.md) | Mended | `alert.TestNodesThatChangePlacesInOneEpochResolveNothing` |
 |  | [Two tests that needed an idle host](two-tests-that-needed-an-idle-host.md) | Mended | `endtoend.TestAFollowerFailsIfItsAgentEndedWithLinesInHand` |
-|  | [Unsent rows that no mark names](unsent-rows-that-no-mark-names.md) | In part | `own.TestADatedWriteOfARecoveredLogIsADuplicateOnlyIfItsRowHasLeft`; `own.TestAnUndatedWriteIsADuplicateOnlyIfItsRowHasLeft`, expected to fail |
-|  | [Rows stayed untaken after a long outage](untaken-after-a-long-outage.md) | Open | `faults.TestNoRowStaysUntakenAfterAnOutageOfTwelveDays`, expected to fail |
+|  | [Unsent rows that no mark names](unsent-rows-that-no-mark-names.md) | In part | `own.TestADatedWriteOfARecoveredLogIsADuplicateOnlyIfItsRowHasLeft`; `own.TestAnUndatedWriteIsADuplicateOnlyIfItsRowHasLeft` |
+|  | [Rows stayed untaken after a long outage](untaken-after-a-long-outage.md) | Mended | `faults.TestNoRowStaysUntakenAfterAnOutageOfTwelveDays` |
 |  | [A stop's rows kept one copy](a-stop-that-left-one-copy.md) | Mended | `faults.TestTheRowsOfAScaleInOutlastOneMoreLoss`, `faults.TestAStoppedNodesLastRowOutlastsTwoDisks`, `faults.TestAMinuteTurnsFinalThoughAStopsTakersVanish` |
 |  | [Two short totals that had lost nothing](writes-that-were-never-confirmed.md) | Mended | `otlp.TestADeltaWithNoStartThatMeetsACloseCountsInTheNextEpochUnflagged` |
 |  | [The zone in a line's date was ignored](zones-in-a-lines-date.md) | Mended | `follow.TestADatesZoneIsObeyedInEverySpelling` |
