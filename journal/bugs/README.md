@@ -46,6 +46,7 @@ An entry says so if part of its fault is left.
 - [One gzipped reply stopped a plain log](a-plain-log-that-passed-for-compressed.md)
 - [A probe after the goodbyes](a-probe-after-the-goodbyes.md)
 - [A quick job's total was left out](a-quick-jobs-total.md)
+- [A region that shrank was refused](a-region-that-shrank-was-refused.md)
 - [A region that was down passed for empty](a-region-that-was-down-passed-for-empty.md)
 - [A rename to a retired name](a-rename-to-a-retired-name.md)
 - [A restore that read a log again](a-restore-that-read-a-log-again.md)
@@ -63,6 +64,7 @@ An entry says so if part of its fault is left.
 - [A recorder's tail went to the next minute after a pause](a-tail-that-waited-for-a-paused-agent.md)
 - [A view gave an old answer as converged after a pause](a-view-that-was-stale-after-a-pause.md)
 - [An alert ended when its writer hung](an-alert-ended-when-its-writer-hung.md)
+- [An alert had the wrong writers](an-alert-had-the-wrong-writers.md)
 - [A step back of the clock made an answer final early](an-answer-that-was-final-early.md)
 - [An unreadable row passed for an empty one](an-unreadable-row-passed-for-an-empty-one.md)
 - [Busy quotas starved later keys](busy-quotas-starved-later-keys.md)
