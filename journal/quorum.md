@@ -27,7 +27,7 @@ A majority still sets floors, judges clocks, finds nodes silent, and lets stoppe
 A lease that short cannot run by the clock, or any outage would end all votes. So a voter that has been in no quorum for its lease is *dormant*. A total has their number, the age of their oldest vote, and that of the latest quorum which any of its nodes has seen. They count if those are less than a lease apart.
 Nodes that crash together have saved their votes up to a minute apart, so each takes the time from its write log.
 
-Pods that crash in their third epoch, one in each, still outnumbered four steady nodes. So a new node is on trial for two epochs, in which one miss ends its vote. And a total that has no voter and lacks nobody admits its nodes at once, or such a fleet would never have had a quorum.
+Pods that crash in their third epoch, one in each, still outnumbered four steady nodes. So a new node is on trial for two epochs, in which one miss ends its vote. Its peers wait for two: with one, a tester made two quorums by a single change of side. And a total that has no voter and lacks nobody admits its nodes at once, or such a fleet would never have had a quorum.
 
 Reading found one more way in. Two of five that gain 27 newcomers have 90% of the fleet that they know, as a fleet that starts has. So a node that has lost half of its last quorum's voters begins the watch, and newcomers take that over.
 
@@ -60,4 +60,10 @@ It lets the figures of written-off nodes change with no sign, since a live answe
 
 ## What is left
 
-Two totals make a false admission need two changes of side in a row, which is unlikely and not impossible. Votes are counted and not named, so a restored snapshot can vote twice. Nodes that were cut off for under a minute and then crashed take their votes for newer than they are. A proof needs numbered sets of voters. A false `forget`, or seeds that all start on empty disks, still make two quorums.
+Two totals make a false admission need two changes of side in a row, which is unlikely and not impossible. Votes are counted and not named, so a restored snapshot can vote twice. A tester showed three more ways to two quorums on real agents. be262857 has each too.
+
+- Nodes that were cut off for under a minute and then crashed take their votes for newer than they are. One that crashes late in an outage also ends the votes of the rest, which be262857 bore.
+- Nodes that move to the smaller side on empty disks, under their old names, tell it of no later quorum.
+- A node that crashes may have saved its roster while peers were stopped for a deploy.
+
+To save the state whenever a quorum is first missed, or a stopped node is back, should close the first and the last. A proof needs numbered sets of voters. A false `forget`, or seeds that all start on empty disks, still make two quorums.

@@ -53,7 +53,7 @@ func (r *Roster) isVoteless(h *held, e *entry) bool {
 		return false
 	}
 	wasOnTrial := e.isSilent() && e.basis == firstStart && h.epochOf(e.counted) <= h.firstEpoch(e)+trialEpochs
-	return missed >= r.votelessAfter() || wasOnTrial && r.decided > h.epochOf(e.stamp) // A mere majority can give the first miss.
+	return missed >= r.votelessAfter() || wasOnTrial && e.missed > 1 // The first total to lack it may have crossed a cut, and gained it there.
 }
 
 func (r *Roster) voteless(h *held, epoch int64) (nodes int) {
@@ -110,11 +110,11 @@ func (r *Roster) IsQuorum(t *total.Total) bool {
 // absentVoters returns how many nodes that a total lacks may be running, and may vote.
 func (r *Roster) absentVoters(t *total.Total) int {
 	present, voteless := t.Counted+t.Idle, r.view(t).fleet.Voteless
-	// A shard's report may be older than the return of a node that has no vote. That one sits out, or is dormant, or watches.
+	// A shard's report may be older than the return of a node that has no vote. As a rule that one is dormant, or watches.
 	if !r.isSmall && t.MissesPeers {
 		voteless = max(voteless-(present-r.votersIn(t)), 0)
 	} else if !r.isSmall {
-		voteless = max(voteless-t.Idle-t.Dormant+r.dormantVoters(t), 0)
+		voteless = max(voteless-t.Dormant+r.dormantVoters(t), 0)
 	}
 	return max(r.MayBeRunning(t)-present-voteless, 0)
 }
