@@ -30,6 +30,7 @@ An entry says so if part of its fault is left.
 - [A compressed log gave counts, and a scale was ignored](a-compressed-log-that-counted.md)
 - [`forget --keep` gave up a node that was running](a-count-that-dropped-a-running-node.md)
 - [A write dated at midnight was in the day before](a-date-in-the-day-before.md)
+- [A deputy that polled twice](a-deputy-that-polled-twice.md)
 - [Writes in a folder that was seen only briefly were not awaited](a-folder-that-was-seen-briefly.md)
 - [Windows waited for a node of a region that had been forgotten](a-forgotten-region-that-was-still-awaited.md)
 - [A former name that was forgotten too soon](a-former-name-that-was-forgotten.md)
