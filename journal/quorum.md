@@ -67,3 +67,8 @@ Two totals make a false admission need two changes of side in a row, which is un
 - A node that crashes may have saved its roster while peers were stopped for a deploy.
 
 To save the state whenever a quorum is first missed, or a stopped node is back, should close the first and the last. A proof needs numbered sets of voters. A false `forget`, or seeds that all start on empty disks, still make two quorums.
+
+## A test that met the price
+
+`faults.TestNewcomersDoNotTakePlacesWhoseNamesAreLost` crashes 69 of 70 nodes, and brings 63 back on empty disks. It demanded that the other six age out. But one voter among newcomers is also what a cut-off node sees while an autoscaler surrounds it, and that gave two quorums.
+The test now demands that the places stay, and that the commands of `no_quorum` end the wait. `faults.TestAPlaceWhoseNameIsLostAgesOutInAQuorum` holds the ageing of such places.

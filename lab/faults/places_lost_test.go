@@ -43,8 +43,25 @@ func TestNewcomersDoNotTakePlacesWhoseNamesAreLost(t *testing.T) {
 		for epoch := first + 1; epoch < first+agesAfter; epoch++ {
 			f.want(epoch, running, len(running), 70+newcomers)
 		}
-		f.wantWhole(first+agesAfter+2, running)
+		// One voter among newcomers looks like a node that is cut off, so the places do not age out by themselves.
+		f.want(first+agesAfter+2, running, len(running), 70+newcomers)
+		f.obeyNoQuorum(0)
+		f.wantWhole(f.At(f.Now())+2, running)
 	})
+}
+
+func TestAPlaceWhoseNameIsLostAgesOutInAQuorum(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	f, spares := startWithSpares(t), span(70, 82)
+	f.loseNames(nameless)
+	f.startAll(spares, scenario.EmptyDisk)
+	running := slices.Concat(elsewhere, spares)
+	f.want(f.At(f.Now())+1, running, len(running), len(running)+len(nameless))
+	testtool.Must(t, f.operate(0, f.s.Regions[3], len(spares)+1, nil))
+	forgotten := f.At(f.Now())
+	f.want(forgotten+2, running, len(running), len(running)+1)
+	f.wantWhole(forgotten+agesAfter+4, running)
 }
 
 func TestNodesWhoseNamesAreLostAreKnownOnceAllAreBack(t *testing.T) {
