@@ -68,9 +68,9 @@ func listening(t *testing.T, hear func(api.Readings) (isClosed bool)) *sender {
 	return newSender(agent, Config{MaxBacklog: DefaultMaxBacklog})
 }
 
-func TestAnEpochsTailCountsInTheNextOnlyIfItJustMissesTheClose(t *testing.T) {
+func TestAnEpochsTailThatMissesTheCloseIsNotLeftOutOfLiveAnswers(t *testing.T) {
 	// Epochs last for decades, so that none closes meanwhile. The tail is of epoch 0.
-	for open, want := range []string{0: "epoch 0; epoch 1; ", 1: "dated 0; ", 3: "dated 0; "} {
+	for open, want := range []string{0: "epoch 0; epoch 1; ", 1: "epoch 1; ", 3: "dated 0; "} {
 		if want == "" {
 			continue
 		}

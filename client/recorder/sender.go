@@ -248,7 +248,7 @@ func (s *sender) promisesOf(isEnd bool, holds time.Duration) []api.Readings {
 	return notes
 }
 
-// send writes live to the batch's epoch, or a tail that has only just missed it to the next, since its own has no flag. If that is not open, it writes late at the batch's date, which only windows get.
+// send writes live to the batch's epoch, or a tail to the next, since its own has no flag. If that is not open, it writes late at the batch's date, which only windows get.
 // Both go under one number, so at most one of them counts.
 func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) error {
 	if len(live) == 0 {
@@ -268,7 +268,7 @@ func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) 
 		})
 		return statusOf(err) == http.StatusConflict
 	}
-	if missesEpoch(0) && (!b.isTail || time.Since(s.calendar.closeOf(b.from)) > lead || missesEpoch(1)) {
+	if missesEpoch(0) && (!b.isTail || missesEpoch(1)) {
 		if s.shortUntil = b.to; len(late) == 0 {
 			return nil
 		}

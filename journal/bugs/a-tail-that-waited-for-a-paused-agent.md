@@ -9,3 +9,8 @@
 **Test.** `recorder.TestAnEpochsTailCountsInTheNextOnlyIfItJustMissesTheClose`.
 
 **Cost.** Such a tail reaches windows, and no epoch's live answer. Its own epoch's lacks up to 250 ms of readings with no flag, as it did before.
+
+## Undone
+
+A second tester showed that the dated tail then reached no live answer and no `peerstat_fleet_total`, with no flag: 1 order of 1,001. Before, the next epoch had them. A total that is short for good is worse than readings a quarter of a second late, so the change is reverted, and this bug is open.
+A fix must count the tail in the next live answer and in its own minute, or flag both.
