@@ -60,8 +60,10 @@ func TestAPlaceWhoseNameIsLostAgesOutInAQuorum(t *testing.T) {
 	f.want(f.At(f.Now())+1, running, len(running), len(running)+len(nameless))
 	testtool.Must(t, f.operate(0, f.s.Regions[3], len(spares)+1, nil))
 	forgotten := f.At(f.Now())
-	f.want(forgotten+2, running, len(running), len(running)+1)
-	f.wantWhole(forgotten+agesAfter+4, running)
+	for epoch := forgotten + 2; epoch <= forgotten+agesAfter; epoch++ {
+		f.want(epoch, running, len(running), len(running)+1)
+	}
+	f.wantWhole(forgotten+agesAfter+2, running)
 }
 
 func TestNodesWhoseNamesAreLostAreKnownOnceAllAreBack(t *testing.T) {
