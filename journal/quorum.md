@@ -64,9 +64,9 @@ Two totals make a false admission need two changes of side in a row, which is un
 
 - Nodes that were cut off for under a minute and then crashed take their votes for newer than they are. One that crashes late in an outage also ends the votes of the rest, which be262857 bore.
 - Nodes that move to the smaller side on empty disks, under their old names, tell it of no later quorum.
-- A node that crashes may have saved its roster while peers were stopped for a deploy.
+- A node that crashes may have saved its roster while peers were stopped for a deploy. It now [saves again when they are back](bugs/stops-that-outlived-a-deploy.md), which leaves an epoch or two.
 
-To save the state whenever a quorum is first missed, or a stopped node is back, should close the first and the last. A proof needs numbered sets of voters. A false `forget`, or seeds that all start on empty disks, still make two quorums.
+The first two have tests in `lab/faults/quorum_known_test.go`. One death can also [cost the quorum](bugs/quorums-lost-with-one-node.md) in a mixed fleet, or at heavy loss. To save the state whenever a quorum is first missed should close the first. A proof needs numbered sets of voters. A false `forget`, or seeds that all start on empty disks, still make two quorums.
 
 ## A test that met the price
 

@@ -6,6 +6,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
+| [stops-that-outlived-a-deploy](stops-that-outlived-a-deploy.md) | A minority that crashes before it has saved the return of stopped nodes may pass for a quorum behind a cut. |
+| [quorums-lost-with-one-node](quorums-lost-with-one-node.md) | If a node dies in an outage during an upgrade from be262857, or at 70% loss, the rest can have no quorum until `forget`. |
 | [measuring-0.2.0](../measuring-0.2.0.md#random-faults) | Among thousands of sites, a cut-off side can expect a few more nodes than exist. |
 | [the-fleets-problems](../the-fleets-problems.md) | With about 900 crashed names, `members` can run out of time, and count half of the running nodes as unheard. |
 | [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | A day that e10c37fd had half evicted can lose late writes. |
@@ -97,6 +99,7 @@ An entry says so if part of its fault is left.
 - [Slow links forked the ledger](slow-links-forked-the-ledger.md)
 - [Two slow requests passed for a writer's buffer](slow-requests-that-passed-for-a-buffer.md)
 - [StatsD refused counters whose last tag ended in a number](statsd-tags-that-end-in-a-number.md)
+- [Stops outlived a deploy in the saved state](stops-that-outlived-a-deploy.md)
 - [A rollback left sums short for good](sums-of-a-rolled-back-release.md)
 - [Two folders of one fleet](two-folders-of-one-fleet.md)
 - [Two forms of syslog's header were not known](two-forms-of-syslogs-header.md)
