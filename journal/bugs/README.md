@@ -6,6 +6,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
+| [faults-beside-the-second-fixes](faults-beside-the-second-fixes.md) | An import that is dropped for room can leave a final, empty window. A scraped gap with a restart, some custom logs and some StatsD sets miscount with no flag. |
+| [a-tail-that-waited-for-a-paused-agent](a-tail-that-waited-for-a-paused-agent.md) | If its agent pauses across a close, a recorder's last 250 ms count in the next minute. |
 | [stops-that-outlived-a-deploy](stops-that-outlived-a-deploy.md) | A minority that crashes before it has saved the return of stopped nodes may pass for a quorum behind a cut. |
 | [quorums-lost-with-one-node](quorums-lost-with-one-node.md) | If a node dies in an outage during an upgrade from be262857, or at 70% loss, the rest can have no quorum until `forget`. |
 | [measuring-0.2.0](../measuring-0.2.0.md#random-faults) | Among thousands of sites, a cut-off side can expect a few more nodes than exist. |
@@ -64,7 +66,6 @@ An entry says so if part of its fault is left.
 - [A start in a stop's last moment](a-start-in-a-stops-last-moment.md)
 - [A stream exited with 0 after its new series were left out](a-stream-whose-new-series-were-left-out.md)
 - [A tail blamed the wrong region](a-tail-blamed-the-wrong-region.md)
-- [A recorder's tail went to the next minute after a pause](a-tail-that-waited-for-a-paused-agent.md)
 - [A view gave an old answer as converged after a pause](a-view-that-was-stale-after-a-pause.md)
 - [An alert ended when its writer hung](an-alert-ended-when-its-writer-hung.md)
 - [An alert had the wrong writers](an-alert-had-the-wrong-writers.md)
