@@ -178,6 +178,7 @@ These decisions shape the rest.
 | [a-smaller-simulator](a-smaller-simulator.md) | What does a simulated node hold, and what can nodes share? |
 | [checker](checker.md), [latecomers-in-the-lab](latecomers-in-the-lab.md) | Whom does an answer count, and how is its wait measured? |
 | [checking-excuses](checking-excuses.md) | When may an answer lack newcomers, or a window count a node as written off? |
+| [after-the-first-fixes-of-0.2.0](after-the-first-fixes-of-0.2.0.md) | What was checked after the first fixes of 0.2.0, and what is left? |
 | [scripted-faults](scripted-faults.md) | What do random schedules miss? |
 | [keyed-loss](keyed-loss.md) | How can a change add datagrams without redrawing every loss, and what do pinned seeds guard? |
 | [quick-tests](quick-tests.md) | Which tests run in five minutes, and why is there one launcher? |
