@@ -42,6 +42,8 @@ const (
 	Unequal Day = "unequal"
 	// Queue is Lossy, and all datagrams pass through one queue that is too slow for the burst at a close.
 	Queue Day = "queue"
+	// Dense is Lossy on hosts whose nodes share eight cores and a link, with the faults of Options.Plan. It is a run of real agents on rented machines.
+	Dense Day = "dense"
 )
 
 // Usual returns the fleet and the epochs for which a day's figures are given.
@@ -57,12 +59,14 @@ func (d Day) Usual() Options {
 		o.Nodes, o.Layout, o.Warmup, o.Epochs = 8*usualCPU[d].PerCore, Equal, 6, 4
 	case Queue:
 		o.Nodes, o.Epochs = 200, 6
+	case Dense:
+		o.Nodes, o.Layout, o.Warmup, o.Epochs = 10_000, Packed, 6, int64(len(UsualPlan))
 	}
 	return o
 }
 
 // Days names the days, for people.
-const Days = "ordinary, loss, bad, real, large, labelled, stall, deploy, starved, cold, unequal or queue"
+const Days = "ordinary, loss, bad, real, large, labelled, stall, deploy, starved, cold, unequal, queue or dense"
 
 // UsualBandwidth is that of the days that limit it.
 const UsualBandwidth = 100e6
@@ -95,6 +99,9 @@ type Options struct {
 	SeriesOptions
 	// CPU makes computation take time on any day.
 	CPU CPU
+	// Plan has a letter for each measured close of the Dense day [UsualPlan]. At . nothing happens. At p, 0.1% of the nodes
+	// pause for 0.3 to 3 s. At k, 2% are also killed within 500 ms of the close, and are back 0.7 to 2.5 s after it.
+	Plan string
 	// Capacity is as in a Scenario [the day's].
 	Capacity int
 	// Bandwidth is in bits a second; zero means no limit [the day's].
@@ -118,7 +125,7 @@ func New(o Options) (*Scenario, error) {
 	switch day {
 	case Ordinary:
 		s.Loss = 0.005
-	case Lossy, Bad, Starved, Cold, Unequal:
+	case Lossy, Bad, Starved, Cold, Unequal, Dense:
 		s.Loss = 0.1
 	case Queue:
 		s.Loss, s.Capacity = 0.1, queueShare*o.Nodes
@@ -201,6 +208,11 @@ func New(o Options) (*Scenario, error) {
 		s.addStalls(rng)
 	case Deploy:
 		s.addDeploy(rng)
+	case Dense:
+		s.Launch = Span{0, s.Epoch}
+		if err := s.addPlan(rng, cmp.Or(o.Plan, UsualPlan)); err != nil {
+			return nil, err
+		}
 	}
 	return s, nil
 }

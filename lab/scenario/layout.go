@@ -20,6 +20,8 @@ const (
 	World Layout = "world"
 	// Many is 250 regions of one size, scattered around the 40 cities.
 	Many Layout = "many"
+	// Packed is 40 regions of one size, five in each of eight cities.
+	Packed Layout = "packed"
 )
 
 type place struct {
@@ -46,6 +48,10 @@ var tinyRegions = [...]int{3, 3, 2, 2, 1, 1}
 
 // lay fills in the regions, the nodes and their places. Sites, if not zero, replaces the layout's number of places.
 func (s *Scenario) lay(layout Layout, nodes, sites int) error {
+	if layout == Packed && sites == 0 {
+		s.pack(nodes)
+		return nil
+	}
 	if layout == Many {
 		layout, sites = Equal, cmp.Or(sites, 250)
 	}
@@ -55,7 +61,7 @@ func (s *Scenario) lay(layout Layout, nodes, sites int) error {
 	case layout == Equal:
 		sizes = equalSizes(nodes, len(places))
 	case layout != Uneven && layout != World:
-		return fmt.Errorf("unknown layout %q: use uneven, equal, world or many", layout)
+		return fmt.Errorf("unknown layout %q: use uneven, equal, world or many, or packed with no sites", layout)
 	case sites == 0:
 		sizes = unevenSizes(nodes)
 	default:
@@ -74,19 +80,25 @@ func (s *Scenario) populate(places []place, sizes []int, oneRegion bool) {
 		at := len(s.places)
 		s.places = append(s.places, places[i])
 		s.Regions = append(s.Regions, places[i].name)
+		region := at
+		if oneRegion {
+			region = 0
+		}
 		for n := range size {
-			// The seed is in the name so that each run has ids, and so clusters, of its own.
-			node := Node{Name: fmt.Sprintf("%s-%04x-%d", places[i].name, uint16(scramble(s.Seed)), n), Region: at, Place: at}
-			node.Skew = s.roll(forSkew, uint64(len(s.Nodes)), 0).upTo(clockSpread) - clockSpread/2
-			if oneRegion {
-				node.Region = 0
-			}
-			s.Nodes = append(s.Nodes, node)
+			s.addNode(places[i].name, n, region, at)
 		}
 	}
 	if oneRegion {
 		s.Regions = []string{"world"}
 	}
+}
+
+func (s *Scenario) addNode(site string, number, region, place int) {
+	s.Nodes = append(s.Nodes, Node{
+		// The seed is in the name so that each run has ids, and so clusters, of its own.
+		Name: fmt.Sprintf("%s-%04x-%d", site, uint16(scramble(s.Seed)), number), Region: region, Place: place,
+		Skew: s.roll(forSkew, uint64(len(s.Nodes)), 0).upTo(clockSpread) - clockSpread/2,
+	})
 }
 
 func equalSizes(nodes, regions int) []int {

@@ -22,3 +22,20 @@ func (l *Line) Enter(at time.Duration, bytes int, bandwidth float64) (carried Sp
 	l.busyUntil = from + time.Duration(float64(bytes)*perByte)
 	return Span{from, l.busyUntil}, true
 }
+
+// hostQueue is how many datagrams wait for a host's link in each direction, at most.
+const hostQueue = 8192
+
+// EnterHost is Enter for a link that a host's machines share, which carries any datagram in the same time. It has no limit while the fleet starts at a discount.
+func (l *Line) EnterHost(at time.Duration, c *CPU) (through time.Duration, ok bool) {
+	if c.isDiscounted(at) {
+		return at, true
+	}
+	each := time.Second / time.Duration(c.HostRate)
+	from := max(at, l.busyUntil)
+	if from-at > hostQueue*each {
+		return 0, false
+	}
+	l.busyUntil = from + each
+	return l.busyUntil, true
+}

@@ -8,6 +8,7 @@ import (
 
 	"peerstat/internal/protocol/link"
 	"peerstat/lab/check"
+	"peerstat/lab/scenario"
 )
 
 const (
@@ -69,6 +70,12 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 	if s.Swallows(m.index, to, size, sh.now) {
 		return
 	}
+	if m.crossesHosts(to) {
+		if carried.To, room = m.host.up.EnterHost(carried.To, s.CPU); !room {
+			traffic.overflowed++
+			return
+		}
+	}
 	var queued time.Duration
 	if capacity := s.Capacity; capacity > 0 {
 		queued = max(sh.busyUntil-sh.now, 0)
@@ -84,10 +91,20 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 	}
 }
 
+// host is the link that the machines of several cores share. They are all in one shard.
+type host struct{ up, down scenario.Line }
+
+func (m *machine) crossesHosts(other int) bool {
+	return m.host != nil && m.host != m.shard.world.machines[other].host
+}
+
 // holdsUp puts an arriving datagram on the machine's link, and reports whether it must wait there or is lost.
 // The time that the datagram itself takes has been charged at the sender's end.
 func (m *machine) holdsUp(e event) bool {
 	carried, room := m.down.Enter(e.at, len(e.payload)+overhead, m.shard.world.s.Bandwidth)
+	if room && m.crossesHosts(int(e.from)) {
+		carried.From, room = m.host.down.EnterHost(carried.From, m.shard.world.s.CPU)
+	}
 	switch {
 	case !room:
 		m.shard.trafficNow().overflowed++
