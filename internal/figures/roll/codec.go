@@ -81,11 +81,11 @@ func (r Roll) Append(b []byte, bases Bases) []byte {
 
 // appendAs appends the keys that a piece makes of some of its base's.
 func appendAs(r, keys Roll, from source) Roll {
-	for _, k := range keys {
-		if from == fromLastIdle {
-			k |= idleBit
+	r = append(r, keys...)
+	if from == fromLastIdle {
+		for i := len(r) - len(keys); i < len(r); i++ {
+			r[i] |= idleBit
 		}
-		r = append(r, k)
 	}
 	return r
 }
@@ -94,10 +94,8 @@ func appendAs(r, keys Roll, from source) Roll {
 func putPiece(w *wire.BitWriter, from source, ref uint64, kept, base Roll) {
 	var gaps, runs []uint64
 	for len(kept) > 0 {
-		rest, run := base.from(kept[0]), 1
-		for run < len(kept) && kept[run] == rest[run] {
-			run++
-		}
+		rest := base.from(kept[0])
+		run := lockstep(kept, rest)
 		gaps, runs = append(gaps, uint64(len(base)-len(rest))), append(runs, uint64(run-1))
 		base, kept = rest[min(run+1, len(rest)):], kept[run:] // the key after a run is never kept
 	}

@@ -1,5 +1,7 @@
 package roll
 
+import "slices"
+
 // Pool hands out each key of a roll once. To take some costs by their number, however long the roll is.
 type Pool struct {
 	keys  Roll
@@ -15,18 +17,18 @@ func (p *Pool) Take(keys Roll) bool {
 	if len(keys) > p.left {
 		return false
 	}
-	var places []int
-	rest := p.keys
-	for _, k := range keys {
-		rest = rest.from(k)
-		at := len(p.keys) - len(rest)
-		if len(rest) == 0 || rest[0] != k || p.taken[at] {
+	for rest := keys; len(rest) > 0; {
+		from := p.keys.from(rest[0])
+		at, length := len(p.keys)-len(from), lockstep(from, rest)
+		if length == 0 || slices.Contains(p.taken[at:at+length], true) {
 			return false
 		}
-		places = append(places, at)
+		rest = rest[length:]
 	}
-	for _, at := range places {
-		p.taken[at] = true
+	for at, length := range p.keys.shared(keys) {
+		for i := range length {
+			p.taken[at+i] = true
+		}
 	}
 	p.left -= len(keys)
 	return true
@@ -34,9 +36,13 @@ func (p *Pool) Take(keys Roll) bool {
 
 // Left returns the keys that have not been taken.
 func (p *Pool) Left() (left Roll) {
-	if p.left == len(p.keys) {
+	switch p.left {
+	case len(p.keys):
 		return p.keys
+	case 0:
+		return nil
 	}
+	left = make(Roll, 0, p.left)
 	for at, k := range p.keys {
 		if !p.taken[at] {
 			left = append(left, k)

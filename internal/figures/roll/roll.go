@@ -6,6 +6,7 @@
 package roll
 
 import (
+	"iter"
 	"math/bits"
 	"slices"
 	"sort"
@@ -83,32 +84,59 @@ func (r Roll) having(bit Key) (nodes Roll) {
 	return nodes
 }
 
-// same reports whether two rolls are one in memory, which spares comparing them.
-func same(a, b Roll) bool { return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0]) }
-
 // from drops the keys below k. It gallops, so walking a long roll beside a short one is cheap.
 func (r Roll) from(k Key) Roll {
+	if len(r) == 0 || r[0] >= k {
+		return r
+	}
 	step := 1
-	for step < len(r) && r[step-1] < k {
+	for step < len(r) && r[step] < k {
 		r, step = r[step:], 2*step
 	}
-	at, _ := slices.BinarySearch(r[:min(step, len(r))], k)
-	return r[at:]
+	at, _ := slices.BinarySearch(r[1:min(step, len(r))], k)
+	return r[1+at:]
+}
+
+// lockstep returns how many keys two rolls have alike from their starts.
+func lockstep(a, b Roll) int {
+	most := min(len(a), len(b))
+	if most == 0 || &a[0] == &b[0] {
+		return most
+	}
+	a, b = a[:most], b[:most]
+	for i, k := range a {
+		if k != b[i] {
+			return i
+		}
+	}
+	return most
+}
+
+// shared yields the runs of keys that another roll has too, as their starts in this one and their lengths.
+// Rolls are of whole clusters but for a few nodes, so the runs are few and long.
+func (r Roll) shared(other Roll) iter.Seq2[int, int] {
+	return func(yield func(at, length int) bool) {
+		for rest := r; len(rest) > 0 && len(other) > 0; {
+			switch {
+			case rest[0] < other[0]:
+				rest = rest.from(other[0])
+			case rest[0] > other[0]:
+				other = other.from(rest[0])
+			default:
+				n := lockstep(rest, other)
+				if !yield(len(r)-len(rest), n) {
+					return
+				}
+				rest, other = rest[n:], other[n:]
+			}
+		}
+	}
 }
 
 // Common returns how many keys two rolls share.
 func (r Roll) Common(other Roll) (n int) {
-	if same(r, other) {
-		return len(r)
-	}
-	if len(r) > len(other) {
-		r, other = other, r
-	}
-	for _, k := range r {
-		other = other.from(k)
-		if len(other) > 0 && other[0] == k {
-			n++
-		}
+	for _, length := range r.shared(other) {
+		n += length
 	}
 	return n
 }
@@ -140,14 +168,16 @@ func (r Roll) filter(other Roll, shared bool) Roll {
 	case len(r):
 		return r
 	}
-	kept := make(Roll, 0, n)
-	for _, k := range r {
-		other = other.from(k)
-		if (len(other) > 0 && other[0] == k) == shared {
-			kept = append(kept, k)
+	kept, passed := make(Roll, 0, n), 0
+	for at, length := range r.shared(other) {
+		if shared {
+			kept = append(kept, r[at:at+length]...)
+		} else {
+			kept = append(kept, r[passed:at]...)
 		}
+		passed = at + length
 	}
-	return kept
+	return append(kept, r[passed:][:n-len(kept)]...)
 }
 
 // Plus returns the keys of either roll.
@@ -160,9 +190,9 @@ func (r Roll) Plus(other Roll) Roll {
 		return r
 	}
 	all := make(Roll, 0, len(r)+len(more))
-	for _, k := range more {
-		rest := r.from(k)
-		all, r = append(append(all, r[:len(r)-len(rest)]...), k), rest
+	for len(more) > 0 {
+		rest := r.from(more[0])
+		all, r, more = append(all, r[:len(r)-len(rest)]...), more, rest
 	}
 	return append(all, r...)
 }
