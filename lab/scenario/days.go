@@ -60,7 +60,7 @@ func (d Day) Usual() Options {
 	case Queue:
 		o.Nodes, o.Epochs = 200, 6
 	case Dense:
-		o.Nodes, o.Layout, o.Warmup, o.Epochs = 10_000, Packed, 6, int64(len(UsualPlan))
+		o.Nodes, o.Layout, o.Warmup, o.Epochs = 2500, Packed, 4, int64(len(UsualPlan))
 	}
 	return o
 }
@@ -99,8 +99,8 @@ type Options struct {
 	SeriesOptions
 	// CPU makes computation take time on any day.
 	CPU CPU
-	// Plan has a letter for each measured close of the Dense day [UsualPlan]. At . nothing happens. At p, 0.1% of the nodes
-	// pause for 0.3 to 3 s. At k, 2% are also killed within 500 ms of the close, and are back 0.7 to 2.5 s after it.
+	// Plan has a letter for each measured close of the Dense day [UsualPlan]. At . nothing happens. At p, 0.1% of the nodes,
+	// but at least 100 or a tenth, pause for 0.3 to 3 s. At k, 2% are also killed within 500 ms of the close, and are back 0.7 to 2.5 s after it.
 	Plan string
 	// Capacity is as in a Scenario [the day's].
 	Capacity int

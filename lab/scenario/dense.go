@@ -11,6 +11,8 @@ import (
 const (
 	// UsualPlan is the dense day's: two calm closes, two with pauses, four with crashes too, and two calm ones.
 	UsualPlan = "..ppkkkk.."
+	// leastPaused is as many as pause among 100,000. What sets a storm off is that most regions lack a node, however large they are.
+	leastPaused = 100
 	// regionsPerCity is how many regions the Packed layout has in each of packedCities.
 	regionsPerCity = 5
 )
@@ -47,7 +49,7 @@ func (s *Scenario) addPlan(rng *rand.Rand, plan string) error {
 		if letter == '.' {
 			continue
 		}
-		closes, paused, killed := s.Calendar().Close(s.Warmup+int64(i)), max(len(s.Nodes)/1000, 1), 0
+		closes, paused, killed := s.Calendar().Close(s.Warmup+int64(i)), max(len(s.Nodes)/1000, min(leastPaused, len(s.Nodes)/10)), 0
 		if letter == 'k' {
 			killed = len(s.Nodes) / 50
 		}

@@ -84,7 +84,7 @@ func (m *machine) Send(addr netip.AddrPort, payload []byte) {
 		}
 		sh.busyUntil = sh.now + queued + time.Second/time.Duration(capacity)
 	}
-	m.serial++
+	m.serial, m.sentBytes = m.serial+1, m.sentBytes+len(payload)
 	sh.delays = s.Fate(sh.delays[:0], m.index, to, carried.To, m.draws.Next(to, sh.now))
 	for _, delay := range sh.delays {
 		sh.post(event{at: carried.To + queued + delay, from: int32(m.index), to: int32(to), serial: m.serial, payload: bytes.Clone(payload), fromNewcomer: !m.hasConverged && !settles, fromPort: from, toPort: addr.Port()})
