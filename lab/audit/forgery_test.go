@@ -56,6 +56,24 @@ func (f *forgery) final(node int, epoch int64) *record.Event {
 	})
 }
 
+// readNewest adds a read of the newest answer at a moment, which gets an epoch's final figures.
+func (f *forgery) readNewest(at float64, epoch int64) {
+	read := *f.final(steady, epoch)
+	read.Kind, read.Epoch, read.Final = record.Newest, 0, false
+	read.Sent, read.At = f.moment(at), f.moment(at)+1
+	f.events = append(f.events, read)
+}
+
+// loneRead is one that no large read can overlap, since those begin two epochs later.
+func (f *forgery) loneRead() *record.Event { return f.first(record.Newest, 0) }
+
+// countedReceipt is the first receipt that says that a write counts, in a given epoch or later. An export's does not, nor does a late write's.
+func (f *forgery) countedReceipt(epoch int64) *record.Event {
+	return f.find(func(e record.Event) bool {
+		return e.Kind == record.Receipt && e.Node == steady && e.Counted && e.Epoch >= f.origin+epoch
+	})
+}
+
 // object is JSON of any shape, since a forgery may change any field.
 type object = map[string]any
 

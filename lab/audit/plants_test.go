@@ -72,7 +72,7 @@ var plants = []plant{
 	}},
 	{"a wrong clock counted", judge.WrongClocks, func(f *forgery) { f.stepClock(steady, calm) }},
 	{"a wrong clock's write said to count", judge.Receipts, func(f *forgery) { f.stepClock(steady, calm) }},
-	{"a connected node's write said not to count", judge.Receipts, func(f *forgery) { f.first(record.Receipt, calm+0.1).Counted = false }},
+	{"a connected node's write said not to count", judge.Receipts, func(f *forgery) { f.countedReceipt(calm).Counted = false }},
 	{"a mended clock left out", judge.MendedClocks, func(f *forgery) {
 		f.stepClock(steady, cutEpoch-1)
 		for i := range f.events { // everyone ends on the answer of the cut-off side
@@ -87,14 +87,16 @@ var plants = []plant{
 		e.Node, e.Process = restarted, f.final(restarted, settled).Process
 	}},
 	{"a whole region called short", judge.Shortfalls, func(f *forgery) {
-		f.set(settled, "short_regions", json.RawMessage(`[{"name":"r00","counted":8,"expected":9}]`))
+		f.set(allBack, "short_regions", json.RawMessage(`[{"name":"r00","counted":8,"expected":9}]`))
 	}},
 	{"a newer answer passed over", judge.Fresh, func(f *forgery) {
-		f.first(record.Newest, settled+2).Hash = f.final(steady, settled).Hash
+		// A real node may have no newer answer by the time of its read, so one read shows that it has.
+		f.readNewest(settled+2.3, settled+1)
+		f.readNewest(settled+2.4, settled)
 	}},
 	{"a lighter replacement", judge.Replacements, func(f *forgery) {
-		f.add(settled, "counted", -1)
-		f.final(steady, settled).Kind = record.Watched
+		f.add(allBack, "counted", -1) // The judge excuses it in an epoch that opens while a node is starting.
+		f.final(steady, allBack).Kind = record.Watched
 	}},
 	{"a stale newest", judge.Fresh, func(f *forgery) { f.first(record.Newest, settled).Hash = f.final(steady, calm).Hash }},
 	{"a short breakdown", judge.Regions, func(f *forgery) {
@@ -110,18 +112,18 @@ var plants = []plant{
 		}
 		f.add(settled, "counters.roll0.sum", 1<<(steady*record.SlotBits))
 	}},
-	{"a receipt for another epoch", judge.Receipts, func(f *forgery) { f.first(record.Receipt, calm).Epoch += 2 }},
+	{"a receipt for another epoch", judge.Receipts, func(f *forgery) { f.countedReceipt(calm).Epoch += 2 }},
 	{"a slow stop", judge.Stops, func(f *forgery) { f.anywhere(record.Exit, 11).At += 4 * record.Second }},
 	{"a crash", judge.Serves, func(f *forgery) { f.anywhere(record.Signal, 11).Kind = record.Up }},
 	{"a wrong HTTP code", judge.Serves, func(f *forgery) { f.final(steady, calm).Code = http.StatusServiceUnavailable }},
-	{"a lone read refused", judge.Serves, func(f *forgery) { f.first(record.Newest, calm).Code = http.StatusTooManyRequests }},
+	{"a lone read refused", judge.Serves, func(f *forgery) { f.loneRead().Code = http.StatusTooManyRequests }},
 	{"two reads refused for each other", judge.Serves, func(f *forgery) {
-		read := f.first(record.Newest, calm)
+		read := f.loneRead()
 		read.Kind, read.Code = record.Breakdown, http.StatusTooManyRequests
 		f.events = append(f.events, *read)
 	}},
 	{"a read refused beside a bad request", judge.Serves, func(f *forgery) {
-		read := f.first(record.Newest, calm)
+		read := f.loneRead()
 		read.Code = http.StatusTooManyRequests
 		bad := *read
 		bad.Kind, bad.Code, bad.Hash = record.Missing, http.StatusBadRequest, ""
