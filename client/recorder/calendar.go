@@ -16,7 +16,7 @@ const (
 	usualEpoch = 10 * time.Second
 )
 
-// tailLeads are how long before a close the readings since then leave. Those that arrive after it count in the next epoch, as any write's do.
+// tailLeads are how long before a close the readings since then leave.
 var tailLeads = [...]time.Duration{80 * time.Millisecond, 25 * time.Millisecond, 6 * time.Millisecond}
 
 // calendar says when to flush, and to which epoch a batch belongs.
@@ -67,6 +67,12 @@ func (c *calendar) closeOf(t time.Time) time.Time {
 func (c *calendar) isTail(b *batch) bool {
 	closes := c.closeOf(b.from)
 	return closes.Sub(b.from) <= lead && b.to.Before(closes)
+}
+
+// endsMinute reports whether the epoch after a batch's opens in another minute, and so belongs to that.
+func (c *calendar) endsMinute(b *batch) bool {
+	closes := c.closeOf(dateOf(b))
+	return closes.Truncate(time.Minute).After(closes.Add(-c.length()))
 }
 
 // dateOf returns a time in the batch's epoch.

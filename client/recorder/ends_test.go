@@ -5,7 +5,6 @@ package recorder
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -66,35 +65,6 @@ func listening(t *testing.T, hear func(api.Readings) (isClosed bool)) *sender {
 	agent, err := client.New(client.Config{Address: server.URL})
 	testtool.Must(t, err)
 	return newSender(agent, Config{MaxBacklog: DefaultMaxBacklog})
-}
-
-func TestAnEpochsTailThatMissesTheCloseIsNotLeftOutOfLiveAnswers(t *testing.T) {
-	// Epochs last for decades, so that none closes meanwhile. The tail is of epoch 0.
-	for open, want := range []string{0: "epoch 0; epoch 1; ", 1: "epoch 1; ", 3: "dated 0; "} {
-		if want == "" {
-			continue
-		}
-		length, got := time.Duration(float64(time.Now().UnixNano())/(float64(open)+0.5)), ""
-		s := listening(t, func(w api.Readings) bool {
-			switch {
-			case w.Epoch != nil:
-				if got += fmt.Sprintf("epoch %d; ", *w.Epoch); *w.Epoch == 0 {
-					return true
-				}
-			case !w.At.IsZero():
-				got += fmt.Sprintf("dated %d; ", w.At.UnixNano()/int64(length))
-			case w.Promise != nil:
-				got += "a promise; "
-			}
-			return false
-		})
-		s.calendar.learnt.Store(int64(length))
-		b := &batch{from: time.Unix(0, int64(length-lead/2)), to: time.Unix(0, int64(length-lead/4)), isTail: true}
-		b.put(&metric{name: "orders", kind: counter}, write{count: 1})
-		if testtool.Must(t, s.deliver(t.Context(), b)); got != want {
-			t.Errorf("while epoch %d is open: got %q, want %q", open, got, want)
-		}
-	}
 }
 
 func TestAMetricThatFirstAppearsInABacklogIsMissedAtOnce(t *testing.T) {

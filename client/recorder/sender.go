@@ -135,6 +135,9 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 	for _, m := range b.short {
 		flag := []api.Readings{{Incomplete: new(namesOf(m))}}
 		_ = s.send(ctx, b, flag, flag) // A name that the agent refuses is in no answer.
+		if b.isTail && s.calendar.endsMinute(b) {
+			_ = s.send(ctx, b, flag, nil) // That may have reached only windows.
+		}
 	}
 	if len(s.promised) > 0 && (misdated || !s.shortUntil.IsZero() && s.calendar.epochAt(s.shortUntil) >= epoch) {
 		var late []api.Readings
@@ -248,8 +251,10 @@ func (s *sender) promisesOf(isEnd bool, holds time.Duration) []api.Readings {
 	return notes
 }
 
-// send writes live to the batch's epoch, or a tail to the next, since its own has no flag. If that is not open, it writes late at the batch's date, which only windows get.
+// send writes live to the batch's epoch. If that is not open, it writes late at the batch's date, for windows.
 // Both go under one number, so at most one of them counts.
+//
+// A tail's epoch has no flag, so some live answer must have it. It goes to the next epoch if that is of the same minute, and else also into the open one's Late.
 func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) error {
 	if len(live) == 0 {
 		return nil
@@ -268,13 +273,20 @@ func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) 
 		})
 		return statusOf(err) == http.StatusConflict
 	}
-	if missesEpoch(0) && (!b.isTail || missesEpoch(1)) {
-		if s.shortUntil = b.to; len(late) == 0 {
+	maySlip := b.isTail && (len(late) == 0 || !s.calendar.endsMinute(b))
+	if missesEpoch(0) && (!maySlip || missesEpoch(1)) {
+		dated := api.Readings{Feeder: number, At: dateOf(b)}
+		if b.isTail {
+			dated.Late = new(api.Late)
+		} else {
+			s.shortUntil = b.to
+		}
+		if len(late) == 0 {
 			return nil
 		}
 		err = s.repeat(ctx, func() []api.Readings {
 			tries++
-			return append(slices.Clip(late), api.Readings{Feeder: number, At: dateOf(b)})
+			return append(slices.Clip(late), dated)
 		})
 	}
 	if tries > 1 && statusOf(err) == http.StatusBadRequest && s.isUsed(ctx, number.Sequence) {

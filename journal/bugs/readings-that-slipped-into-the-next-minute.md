@@ -14,6 +14,6 @@
 
 Readings of the last 6 ms or so, and on a slow host up to 250 ms, still count in the next epoch. To end that takes a clock reading for each, and a write that is live in one epoch and settles in another.
 
-**Tests.** `recorder.TestReadingsOfAnEpochsLastMomentsLeaveBeforeItsClose`, and `recorder.TestAnEpochsTailCountsInTheNextOnlyIfItJustMissesTheClose`.
+**Tests.** `recorder.TestReadingsOfAnEpochsLastMomentsLeaveBeforeItsClose`, and `recorder.TestATailThatMissesItsCloseCountsInItsMinuteAndInALiveAnswer`.
 
 **Cost.** Up to three more requests an epoch from a busy recorder, and none from an idle one.
