@@ -3,6 +3,7 @@ package scrape
 // This file flags the time for which a page lacks a metric or a series, as when an exporter cannot reach its backend.
 
 import (
+	"cmp"
 	"time"
 
 	"peerstat/internal/base/clock"
@@ -34,6 +35,14 @@ func (v *visit) missAbsent(vanished map[summary.Key]bool, mayHaveRestarted bool)
 			v.Metric(key).Flag()
 		}
 		a.hasBegun = !f.present
+	}
+}
+
+// noteGap takes a series that is higher than when it was last seen. If pages have lacked it since, it may have grown meanwhile.
+// A restart says nothing against that: an exporter's counters are those of the kernel, or of a backend.
+func (v *visit) noteGap(key summary.Key, seen time.Duration) {
+	if seen < v.target.at {
+		v.gaps[key] = min(cmp.Or(v.gaps[key], seen), seen)
 	}
 }
 

@@ -25,14 +25,43 @@ func TestASeriesThatGrewWhileItsPageLackedItFlagsThoseMinutes(t *testing.T) {
 		for _, page := range slices.Concat([]string{fmt.Sprintf(both, 100), fmt.Sprintf(both, c.last)}, slices.Repeat([]string{other}, 18), []string{fmt.Sprintf(both, c.back)}) {
 			r.step(page)
 		}
-		flagged := 0
-		for _, minute := range r.sink.Dated() {
-			flagged += min(minute.Metrics[0].Incomplete, 1)
-		}
-		if flagged != c.minutes {
+		if flagged := r.flaggedMinutes(); flagged != c.minutes {
 			t.Errorf("a series that goes from 100 to %d, and is back at %d, flags %d minutes, want %d", c.last, c.back, flagged, c.minutes)
 		}
 	}
+}
+
+func TestARestartHidesNoGap(t *testing.T) {
+	const other, old = `n{db="a"} 1` + "\n", "\nprocess_start_time_seconds @-900"
+	const sinceGap, sinceReturn = "\nprocess_start_time_seconds @15", "\nprocess_start_time_seconds @195"
+	for name, c := range map[string]struct {
+		beside, gap, back string
+		minutes           int
+	}{
+		"as a metric leaves":        {"", sinceGap, "n 9000" + sinceGap, 4},
+		"as a series leaves":        {other, sinceGap, "n 9000" + sinceGap, 4},
+		"as a metric returns":       {"", old, "n 9000" + sinceReturn, 4},
+		"as a series returns":       {other, old, "n 9000" + sinceReturn, 4},
+		"with an old _created":      {other, old, "n 9000\nn_created @-900" + sinceReturn, 4},
+		"it stood still":            {other, old, "n 110" + sinceReturn, 0},
+		"a new process's first use": {other, sinceGap, "n 3" + sinceGap, 0},
+		"a busy first use":          {other, sinceGap, "n 900\nn_created @195" + sinceGap, 0},
+	} {
+		r := newRig(t, "", "n")
+		for _, page := range slices.Concat([]string{"n 100" + old, "n 110" + old}, slices.Repeat([]string{c.gap}, 18), []string{c.back}) {
+			r.step(c.beside + page)
+		}
+		if got := r.flaggedMinutes(); got != c.minutes {
+			t.Errorf("%s: %d minutes are flagged, want %d", name, got, c.minutes)
+		}
+	}
+}
+
+func (r *rig) flaggedMinutes() (n int) {
+	for _, minute := range r.sink.Dated() {
+		n += min(minute.Metrics[0].Incomplete, 1)
+	}
+	return n
 }
 
 func TestAMetricThatStoodStillIsMissedUntilFiveMinutesAfterItGrew(t *testing.T) {
