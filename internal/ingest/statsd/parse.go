@@ -23,8 +23,10 @@ type line struct {
 	typed  bool // whether kind is known
 	rate   float64
 	packed bool
-	// mayEndName says that the first of two packed values could as well end the name.
+	// mayEndName says that the first of two packed values, or the first group of a member's address, could as well end the name.
 	mayEndName bool
+	// unpacked is the name up to the last tag's first colon, if a distribution's values may begin there.
+	unpacked []byte
 	// stem is the name without the port that ends it, if that could as well be the first of two packed values.
 	stem []byte
 	// stamp is the line's own time in Unix seconds, or zero.
@@ -99,8 +101,25 @@ func (l *line) splitMember(head []byte) bool {
 		l.name, l.values = head[:end], head[end+1:]
 		return true
 	}
-	// An IPv6 address in the last tag, less its first group, may pass for one too.
-	return isAddress(l.values) && !isAddress(head[bytes.LastIndexByte(l.name, '=')+1:last])
+	// Only an address is taken for a member with colons. But the tag may be the address, or end in a port before it.
+	// One group more or less makes another address, though seldom one that is in use.
+	tag := head[bytes.LastIndexByte(l.name, '=')+1 : last]
+	first, rest, _ := cut(l.values, ':')
+	_, isNumber := wholeNumber(first)
+	l.mayEndName = isNumber && isInUse(rest)
+	if isInUse(l.values) {
+		return !isInUse(tag)
+	}
+	return isAddress(l.values) && !isAddress(tag) && !l.mayEndName
+}
+
+// assigned has all the global IPv6 addresses that registries have handed out.
+var assigned = netip.MustParsePrefix("2000::/4")
+
+// isInUse reports whether a text is an IPv6 address of a range from which hosts have theirs.
+func isInUse(text []byte) bool {
+	a, _ := netip.ParseAddr(string(text))
+	return a.Is6() && (assigned.Contains(a) || a.IsPrivate() || a.IsLinkLocalUnicast() || a.IsLoopback() || a.Is4In6())
 }
 
 // splitAfterTag takes a line's last number for its only value. It reports false if the last tag then ends in a number that may be a value too.
@@ -114,6 +133,7 @@ func (l *line) splitAfterTag(head []byte) bool {
 		return true
 	}
 	host := value[:colon]
+	l.unpacked = l.name[:len(l.name)-len(value)+bytes.IndexByte(value, ':')]
 	_, followsNumber := number(host[bytes.LastIndexByte(host, ':')+1:])
 	return isPort(value[colon+1:]) && (!followsNumber || bytes.IndexByte(host, ':') < 0) || isAddress(value)
 }
