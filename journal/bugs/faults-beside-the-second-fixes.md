@@ -1,6 +1,6 @@
 # Faults beside the second fixes of evictions and inputs
 
-**Found by** a tester, on real agents at a95ea8ef. Each repeated, and passed with its trigger left out. All are open, and have no test yet. 0.2.0 has all but the last.
+**Found by** a tester, on real agents at a95ea8ef. Each repeated, and passed with its trigger left out. 0.2.0 has all but the last.
 
 | Trigger | Effect | Cause, by the code |
 | --- | --- | --- |
@@ -13,3 +13,5 @@
 | `users,status=200:2001:db8:85a3:8d3:1319:8a2e:370:1\|s` | The line is refused and flagged, where 0.2.0 counted it. | The tag's value and seven of the groups are an address too. |
 
 The last is a cost of refusing doubtful colons, which replaced a silent miscount.
+
+Those of [scraping](a-scraped-gap-with-a-restart.md), [logs](words-that-moved-before-the-date.md) and [StatsD](an-address-after-a-tag.md) have since been mended.

@@ -196,9 +196,12 @@ func firstGap(text []byte) (start, end int) {
 	}
 }
 
-// wholeLines cuts off an unfinished line, unless that is all there is and it is too long to wait for.
+// GzipMagic begins gzipped data.
+const GzipMagic = "\x1f\x8b\x08"
+
+// wholeLines cuts off an unfinished line, unless that is all there is and it is too long to wait for, or is gzipped and so may never end.
 func wholeLines(text []byte) []byte {
-	if end := bytes.LastIndexAny(text, "\r\n"); end >= 0 || len(text) < MaxLine {
+	if end := bytes.LastIndexAny(text, "\r\n"); end >= 0 || len(text) < MaxLine && !bytes.HasPrefix(text, []byte(GzipMagic)) {
 		return text[:end+1]
 	}
 	return text

@@ -3,6 +3,8 @@ package logfeed
 import (
 	"bytes"
 	"unicode/utf8"
+
+	"peerstat/internal/ingest/follow"
 )
 
 const compressed = "the input has compressed data; have it written as plain text, as without gzip in nginx's access_log"
@@ -20,8 +22,8 @@ func (c *compression) isOn() bool { return c.wanted > 0 }
 // note takes the input's next bytes, before holds takes their lines.
 func (c *compression) note(input []byte) {
 	// gzip's header has no name if a server has written it, and no client can send that zero in a request.
-	const magic, nameless = "\x1f\x8b\x08", "\x1f\x8b\x08\x00"
-	c.hasHeader = c.hasHeader || bytes.HasPrefix(input, []byte(magic)) || bytes.Contains(input, []byte(nameless))
+	const nameless = follow.GzipMagic + "\x00"
+	c.hasHeader = c.hasHeader || bytes.HasPrefix(input, []byte(follow.GzipMagic)) || bytes.Contains(input, []byte(nameless))
 }
 
 // holds takes the next line, and reports whether it may be part of compressed data.

@@ -89,6 +89,16 @@ func TestALineThatQuotesGzippedBytesCostsOnlyItself(t *testing.T) {
 	}
 }
 
+func TestACompressedLogIsFlaggedBeforeItHasALineEnd(t *testing.T) {
+	const member = "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\x03\x4b\xe4\x02\x00\x07\xa1\xea\xdd\x02\x00\x00\x00" // of "a\n"
+	path := testtool.File(t, "")
+	s, read := followed(t, path, Metric{CountLines: "n"})
+	addLines(t, path, member)
+	if read(); s.lines.gathered > 0 || !s.untold || s.missed != compressed {
+		t.Errorf("%d lines count, flagged: %v, and it ends with %q", s.lines.gathered, s.untold, s.missed)
+	}
+}
+
 func TestAUsersNameInTheFirstLineMovesNoWord(t *testing.T) {
 	known.Bug(t, "A client can move the numbered words of a log's first lines", "gives x:1x200", func(t *testing.T) {
 		if got := requestsIn(t, "4", "10", "192.0.2.1 - - x"+served); !strings.HasSuffix(got, "x9") && !strings.HasSuffix(got, "flagged") {

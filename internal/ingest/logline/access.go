@@ -35,23 +35,23 @@ type access struct {
 type format struct {
 	// isAccess is set once a line has had an access log's columns.
 	isAccess bool
-	// plainWords is the length of the variable part in the last line that surely had no further columns there, or zero.
-	// guessedWords is the greatest on which a field has depended before the first such line.
-	plainWords, guessedWords int
+	shape
 	// requests is by how many the lines with a proper request after the date outnumber those with other quoted text there.
 	requests int
 }
 
-// NoteFormat learns the log's format from a line that is not wanted, in place of what earlier ones have shown.
+// NoteFormat learns the log's format from a line that is not wanted, in place of what earlier ones have shown, unless it shows nothing.
 func (l *Line) NoteFormat() {
 	earlier := l.format
-	if l.format = (format{}); !l.isAccess() {
+	if l.format = (format{}); !l.isAccess() || earlier.isAccess && l.format.shown == noEvidence {
 		l.format = earlier
 	}
 }
 
-// ForgetColumns keeps only whether the log is an access log.
-func (l *Line) ForgetColumns() { l.format = format{isAccess: l.format.isAccess} }
+// ForgetColumns keeps only whether the log is an access log, and how to read a line that shows nothing of its columns.
+func (l *Line) ForgetColumns() {
+	l.format = format{isAccess: l.format.isAccess, shape: shape{afterUser: l.format.afterUser}}
+}
 
 // isAccess reports whether the line is an access log's.
 func (l *Line) isAccess() bool {
@@ -146,7 +146,10 @@ func (l *Line) splitAccess(date int) bool {
 	default:
 		return false
 	}
-	l.format.isAccess = l.format.isAccess || l.access.columns != nil
+	if l.access.columns != nil {
+		l.format.isAccess = true
+		l.format.note(&l.access.variable)
+	}
 	return true
 }
 
@@ -166,7 +169,7 @@ func (l *Line) named(name string) (text string, found bool, err error) {
 
 // lacksColumn returns a fault if the line is a request's in the common format, which should have had a field that was not found.
 func (l *Line) lacksColumn(name string) error {
-	if name != "status" && name != "bytes" || len(l.words) == 0 || l.access.user == 0 && (l.format.plainWords == 0 || l.access.columns == nil) {
+	if name != "status" && name != "bytes" || len(l.words) == 0 || l.access.user == 0 && (l.format.shown != noColumns || l.access.columns == nil) {
 		return nil
 	}
 	if _, isHAProxy := l.access.columns["frontend"]; isHAProxy {

@@ -2,7 +2,10 @@ package logline
 
 // This file splits the common and combined formats of nginx and Apache.
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // splitCommon takes a message in two parts, of which the second begins with the date.
 func (l *Line) splitCommon(head, tail string) {
@@ -82,7 +85,8 @@ func (l *Line) splitCommonHead(head string) {
 		if l.addWords(head); len(l.words) == first+3 && !strings.ContainsAny(head, `="[{`) {
 			a.client, a.user = first, first+2
 		}
-		a.variable = variable{words: len(l.words) - first, from: first + 2, mayBeClients: true}
+		// It counts for as much as a line with a dash, which a client may have put in such a format.
+		a.variable = variable{words: len(l.words) - first, from: first + 2, end: len(l.words), mayBeClients: true, shows: max(l.format.shown, likelyColumns)}
 		return
 	}
 	last := strings.LastIndexByte(clients, ' ')
@@ -91,14 +95,29 @@ func (l *Line) splitCommonHead(head string) {
 	}
 	l.addWords(clients[:last+1]) // such as a virtual host
 	a.client, a.user, a.before = len(l.words), len(l.words)+2, a.before-len(name)
-	user, more := name, ""
-	if strings.HasPrefix(name, "- ") { // The format may have further columns here.
-		user, more = "-", name[1:]
+	l.words = append(l.words, clients[last+1:], "-")
+	shows := l.addUser(name)
+	a.variable = variable{text: name, words: len(l.words) - first, from: first + 2, end: len(l.words), mayBeClients: true, shows: shows}
+}
+
+// addUser appends a user's name as one word, and then the further columns that the format may have there.
+func (l *Line) addUser(text string) evidence {
+	s, user := &l.format.shape, len(l.words)
+	switch {
+	case strings.IndexByte(text, ' ') < 0:
+		l.words = append(l.words, text)
+		return noColumns
+	case strings.HasPrefix(text, "- "):
+		l.addWords(text)
+		s.afterUser = len(l.words) - user - 1
+		return likelyColumns
+	case s.shown == noColumns || s.afterUser == 0:
+		l.words = append(l.words, text)
+		return noEvidence
 	}
-	l.words = append(l.words, clients[last+1:], "-", user)
-	l.addWords(more)
-	a.variable = variable{text: name, words: len(l.words) - first, from: first + 2, mayBeClients: name != "-"}
-	if name == "-" {
-		l.format.plainWords = a.variable.words
+	l.addWords(text)
+	if end := len(l.words) - s.afterUser; end > user+1 {
+		l.words = slices.Replace(l.words, user, end, strings.Join(l.words[user:end], " "))
 	}
+	return noEvidence
 }

@@ -88,10 +88,10 @@ func (l *Line) addCookies(text string) {
 	v, request := &l.access.variable, l.request
 	v.text, v.from = text, len(l.words)
 	l.addWords(text)
-	v.words = len(l.words) - v.from
+	v.words, v.shows = len(l.words)-v.from, likelyColumns
 	switch blanks := strings.Count(text, " ") + strings.Count(text, "\t"); {
 	case blanks == 1:
-		l.format.plainWords = 2
+		v.words, v.shows = 2, noColumns
 	case blanks > 1 && !strings.HasPrefix(text, "- ") && strings.Contains(text, "="):
 		v.mayBeClients, l.request = true, request
 	}

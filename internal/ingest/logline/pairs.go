@@ -44,7 +44,7 @@ func (l *Line) readPairs() error {
 	before, between, text := "", "", l.text
 	if len(l.words) > 0 && l.access.columns != nil {
 		before, text = text[:l.access.before], text[len(text)-l.access.after:]
-		if v := &l.access.variable; !v.mayBeClients || l.format.plainWords == 0 {
+		if v := &l.access.variable; !v.mayBeClients || l.format.shown != noColumns {
 			between = v.text
 		}
 	}
