@@ -19,4 +19,4 @@ A tail goes to the next epoch only if that is of the same minute. Otherwise it i
 
 **Test.** `recorder.TestATailThatMissesItsCloseCountsInItsMinuteAndInALiveAnswer`. It replaces the test that demanded the next epoch, and demands some live answer in every case.
 
-**Cost.** A tail that misses a minute's end makes its agent sync its disk. Its sets' members reach only windows, since `late` has no sets. Readings of a close's last 6 ms, or 250 ms if the program itself is held up, still count in the next minute.
+**Cost.** A tail that misses a minute's end makes its agent sync its disk. Until the minute has settled, a live answer or a short window has it only in `late`, which has no sets. Readings of a close's last 6 ms, or 250 ms if the program itself is held up, still count in the next minute.
