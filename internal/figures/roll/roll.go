@@ -197,6 +197,14 @@ func (r Roll) Plus(other Roll) Roll {
 	return append(all, r...)
 }
 
+// PlusWithin is Plus. If the result has just the keys of a third roll, it is that roll, which spares a copy and later comparisons.
+func (r Roll) PlusWithin(other, all Roll) Roll {
+	if len(r)+len(other)-r.Common(other) == len(all) && all.Holds(other) && all.Holds(r) {
+		return all
+	}
+	return r.Plus(other)
+}
+
 // Within returns the keys of a cluster of the roll's region.
 func (r Roll) Within(cluster ident.Prefix) Roll {
 	first, depth := Key(cluster.First().Node), cluster.Depth()

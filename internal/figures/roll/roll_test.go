@@ -221,3 +221,14 @@ func TestAPoolHandsOutEachKeyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestPlusWithinIsPlusWhateverTheThirdRoll(t *testing.T) {
+	r := rand.New(rand.NewPCG(7, 7))
+	for range 2000 {
+		keys := universe(r, 3)
+		a, b, all := someOf(r, keys), someOf(r, keys), someOf(r, keys)
+		if got := a.PlusWithin(b, all); !slices.Equal(got, a.Plus(b)) {
+			t.Fatalf("%v and %v within %v make %v", a, b, all, got)
+		}
+	}
+}

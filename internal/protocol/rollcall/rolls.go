@@ -51,10 +51,11 @@ func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
 	case len(p.in) > wholeRoll && t.down != lead && !gives && t.givenAt == 0:
 		// It gets its totals from another, and with them the roster shards.
 		return p.in.Both(offered).Plus(slices.Concat(r.around(t, p.region, p.in, nil)...))
-	case len(offered) > 0:
-		offered = offered.Plus(t.usual.Of(p.region)) // Latecomers go to only one parent.
 	}
 	stretches := r.around(t, p.region, p.in, offered)
+	if hasAll := len(stretches) == 1 && len(stretches[0]) == len(p.in); len(offered) > 0 && !hasAll {
+		stretches = r.around(t, p.region, p.in, offered.Plus(t.usual.Of(p.region))) // Latecomers go to only one parent.
+	}
 	if len(stretches) == 1 {
 		return stretches[0] // It shares the pile's memory.
 	}
