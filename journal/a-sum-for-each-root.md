@@ -1,24 +1,35 @@
 # A sum for each root
 
-This is a design, and is not built. It changes the limits' messages and the saved ledger.
-
 ## The problem
 
-An account has one booked sum, and copies are merged by the higher. So whenever two roots add to it, the lesser addition is lost. Everything else in the ledger is there to keep that from happening: only a majority's root books, only when it is current, and a minority's root holds its use on one disk. Two faults get past those rules.
+An account has one booked sum, and copies are merged by the higher. So only a majority's root books, and a minority's root holds its side's use on one disk. With that disk the use was lost, if the key was also used on the other side: a quota of 5,000 admitted 7,111.
 
-- Two roots are each a majority's, as over links so slow that neither hears of the other in time.
-- A minority's root loses its disk, and the key was also used on the other side.
+Any cure must work beside 0.2.0, whose nodes drop every field that they do not know, and must leave the total where a rollback finds it.
 
-## The design
+## The options
 
-An account has a `base`, and a few sums that each belong to one root's process. A key's use is their total. Only its own root raises a sum, so merging each by the higher figure loses nothing, and any root may book at any time. `least`, `mayBook` and the use that a minority's root holds all go.
+All but the last were rejected on paper.
 
-To keep accounts small, a root that has had the whole fleet for several rounds adds ended sums to the base, and raises the account's `generation`. The higher generation wins a merge. It carries the list of sums that it has taken in, with their figures, for an hour, so a side that returns with more of one adds only the difference.
+| Option | Verdict |
+| --- | --- |
+| Each root books a sum of its own, and `booked` is their total. | An old root merges totals by the higher. So a cut in a mixed fleet would lose use that is kept today. |
+| The same, with the sums outside `booked` | Exact in a mixed fleet. But after a rollback all use is only a lower bound, and new use counts for nothing until it passes that. |
+| Only a minority has sums, and the majority's root takes them in. | The mark that a sum is taken in must travel with `booked`. An old node drops it, and the sum is taken in twice. |
+| The side's next root takes the use over. | It cannot tell a lost disk from a root that has crossed to the other side and paid. |
+| **The root holds the use as before, and publishes the amount.** | Chosen. Use still moves and is booked as it did, so dropping the new field loses only the protection. |
 
-A posting would grow by about 6 bytes for each sum, and most accounts would have one. In a mixed fleet an old root's booked sum is the base. A rollback must find the total in the old place, so the sums go into a second record of the saved file.
+## Holdings
+
+A holding is a ledger's name, a stamp and an amount. The name lasts as long as the disk. Every node counts the others' holdings on top of the booked sum. A holder withdraws its own in the report that passes the use on, and one whose holder is lost stays for the period.
+
+- A node may hear that use is booked before it hears of the withdrawal. So holdings decide requests, but never feed a figure that only rises. The exception is a holding that a booking root has seen unchanged for six rounds. It goes into the lower bound, which 0.2.0 reads.
+- An account has at most eight. Those that are forgotten go behind a horizon, up to which an unknown holding counts as withdrawn. Forgetting them at once would be smaller. But at a heal the majority's root often holds for a round itself, and its withdrawal would put the lost holding behind the horizon.
+- An old node passes use on without the withdrawal. So a node that hears from one withdraws all holdings, and a mixed fleet has 0.2.0's fault.
+
+Two roots that are each a majority's still lose the lesser sum. Over slow links they are now [kept from deciding together](bugs/limits-behind-very-slow-links.md).
 
 ## A period's start
 
-A quota's subject names its period by its end alone. So when `per` changes from a day to an hour in the day's last hour, the day's use counts against the hour. The same change should add the period's start, with zero for "any", which is what old postings have.
+A subject names its period by its end alone, which an hour can share with its day. A new field would not do, since 0.2.0 refuses two rows that differ only in that. Moving every period's end by its unit would refill all quotas at the upgrade.
 
-Moving the ends apart by a few seconds would need no new field. But every daily quota would then be refilled by an upgrade on a Sunday or a month's last day, and old and new nodes would count apart.
+So an ordinary account, which old nodes carry unread, has the length of the first period that was counted under each end. Only a period of another length moves its end.

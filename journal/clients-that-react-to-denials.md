@@ -40,5 +40,5 @@ Two designs were rejected on paper. Gates that open and close together by the cl
 
 - A lone worker's minute turns on about 50 denials, so single minutes stray past 0.9 to 1.1. Spacing helps only where a node sees several of them, so a large fleet should be nearer to the second row.
 - A client that has fallen silent because it was denied looks like the gap between two pulses. So the pressure falls by steps, and such a client gets almost nothing for up to a minute after its first flood.
-- A lone worker that sleeps for 10 s after each denial gets 0.7 to 0.8 of its rate, and one that sleeps for 30 s gets 0.2 to 0.4. A tester measured 1.0 for the second before this change. The pressure is never taken for less than one denial an epoch.
-- Costs that are charged long after their requests reach the controller epochs late, so their minutes swing.
+
+[Workers that sleep long](bugs/workers-that-slept-lost-their-rate.md) and [costs that are charged late](bugs/costs-after-slow-replies-swung.md) needed rules of their own.

@@ -6,6 +6,6 @@
 
 **The fix.** A root that has much less use than the bound raises the bound by each epoch's admissions. Those are reported apart from the use, so they are never the old use arriving late. "Much" is a sixteenth of what is left, which a lost disk may lose anyway.
 
-**What is left.** The larger side's use in that cut and the lost use are merged by the higher figure. [A sum for each root](../a-sum-for-each-root.md) would mend that.
+**What is left.** The larger side's use in that cut and the lost use were merged by the higher figure, until [holdings](lost-root-beside-use-on-both-sides.md).
 
 **Test.** `limit.TestASideKeepsItsUseThoughItLosesItsRoot`. Without the fix a quota of 4,000 admits 6,413.

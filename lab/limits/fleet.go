@@ -92,10 +92,17 @@ func (f *Fleet) clockOf(i int) clock.Time {
 
 // Allow makes a request of a machine that has been given rules.
 func (f *Fleet) Allow(i int, name, key string, cost float64) (limit.Decision, error) {
+	return f.Ask(i, limit.Question{Limit: name, Key: key, Cost: cost})
+}
+
+// Ask is Allow for any question.
+func (f *Fleet) Ask(i int, q limit.Question) (limit.Decision, error) {
+	var d [1]limit.Decision
+	err := ErrDown
 	if m := &f.machines[i]; !m.isNew && m.gate != nil && f.Running(i) {
-		return m.gate.Allow(f.clockOf(i), name, key, cost)
+		err = m.gate.AllowAll(f.clockOf(i), []limit.Question{q}, d[:])
 	}
-	return limit.Decision{}, ErrDown
+	return d[0], err
 }
 
 // Limits returns the status of a machine that has been given rules.

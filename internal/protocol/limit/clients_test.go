@@ -222,7 +222,7 @@ func TestEveryMinuteOfAFewWorkersThatBackOffIsHeld(t *testing.T) {
 func TestAWorkerThatSleepsForHalfAMinuteGetsItsRate(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A lone worker that sleeps long after a denial gets a third of its rate", "is not held", func(t *testing.T) {
+	known.Bug(t, "A lone worker that sleeps long after a denial gets its rate unevenly", "is not held", func(t *testing.T) {
 		sleeping := reacting(steady(5), func(int, float64, *rand.Rand) float64 { return 30 })
 		newWorld(t, scenario.Options{}, rateOnly).serve([]customer{{name: "the worker", workers: 1, habit: sleeping, from: 120, low: 0.6, high: 2}}, 420, func(int) {})
 	})

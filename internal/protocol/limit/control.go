@@ -30,15 +30,38 @@ type count struct {
 	usual float64
 	// owed is use of a quota that no root has booked yet. It is moved and never copied, so it is booked at most once.
 	owed float64
+	// late is the demand in the epoch before, on nodes whose reports came after its list. What they admitted is part of carried.
+	late demand
+	// lag is the sum, over what is admitted, of the epochs since the request was decided.
+	lag float64
 }
 
+// demand is an epoch's requests, by what became of them.
+type demand struct{ admitted, denied float64 }
+
 func (c *count) add(o count) {
-	*c = count{max(c.amount, o.amount), c.admitted + o.admitted, c.denied + o.denied, c.carried + o.carried, c.usual + o.usual, c.owed + o.owed}
+	*c = count{
+		max(c.amount, o.amount), c.admitted + o.admitted, c.denied + o.denied, c.carried + o.carried, c.usual + o.usual, c.owed + o.owed,
+		demand{c.late.admitted + o.late.admitted, c.late.denied + o.late.denied}, c.lag + o.lag,
+	}
 }
 
 // aged returns the count as it is reported with a later epoch.
 func (c count) aged() count {
 	return count{amount: c.amount, carried: c.carried + c.admitted, owed: c.owed}
+}
+
+// delayed returns the count as it is reported with the next epoch, if it came after its own list.
+func (c count) delayed() count {
+	next := c.aged()
+	next.late = demand{c.admitted, c.denied}
+	return next
+}
+
+// standIn takes a share of the late demand for this epoch's, since nodes that are late once are likely to be late again.
+func (c *count) standIn(share float64) {
+	c.admitted, c.denied = c.admitted+share*c.late.admitted, c.denied+share*c.late.denied
+	c.carried, c.lag, c.late = max(c.carried-share*c.late.admitted, 0), c.lag+share*c.late.admitted, demand{}
 }
 
 // entry is the controller's state for one listed subject.
@@ -111,8 +134,11 @@ func nextList(last *list, sums map[Subject]*count, reports int, side Side, epoch
 			next.basis = 0
 		}
 	}
+	var shown []entry
 	keep := func(e entry, c count) {
-		if r.step(&e, c); e.listed > 0 {
+		if r.step(&e, c); e.listed > 0 && e.Ends == blocked {
+			shown = append(shown, e)
+		} else if e.listed > 0 {
 			next.entries = append(next.entries, e)
 		}
 	}
@@ -123,13 +149,16 @@ func nextList(last *list, sums map[Subject]*count, reports int, side Side, epoch
 	for subject, c := range sums {
 		keep(entry{Subject: subject}, *c)
 	}
+	byUrgency := func(a, b entry) int {
+		if c := cmp.Compare(b.urgency(epoch), a.urgency(epoch)); c != 0 {
+			return c
+		}
+		return a.compare(b.Subject)
+	}
+	slices.SortFunc(shown, byUrgency)
+	next.entries = append(next.entries, shown[:min(len(shown), maxBlocked, max(MaxListed-len(next.entries), 0))]...)
 	if len(next.entries) > MaxListed {
-		slices.SortFunc(next.entries, func(a, b entry) int {
-			if c := cmp.Compare(b.urgency(epoch), a.urgency(epoch)); c != 0 {
-				return c
-			}
-			return a.compare(b.Subject)
-		})
+		slices.SortFunc(next.entries, byUrgency)
 		for _, e := range next.entries[MaxListed:] {
 			next.omitted += int(min(e.throttled, 1))
 		}
@@ -166,10 +195,13 @@ func (r round) step(e *entry, c count) {
 	case r.recount:
 		e.unseen = max(e.usual-c.usual/r.heard, 0)
 	}
-	if e.isQuota() {
+	switch {
+	case e.isQuota():
 		r.stepQuota(e, c)
-	} else {
+	case e.Ends != blocked:
 		r.stepRate(e, c, before, isNew)
+	case e.demand > 0:
+		e.listed = listedEpochs
 	}
 	e.listed = max(e.listed, e.throttled)
 }
@@ -189,6 +221,9 @@ func (r round) stepRate(e *entry, c, before count, isNew bool) {
 	if isNew {
 		e.balance = burst
 	}
+	if e.pressure > 0 && e.pressure < fewDenials { // Workers that sleep can use their rate only if it is saved up meanwhile.
+		burst += refill * min(2/e.pressure, longestSleep)
+	}
 	if e.demand >= near*refill || r.Partial && e.unseen >= refill*trickle {
 		e.listed = listedEpochs
 	}
@@ -202,10 +237,14 @@ func (r round) stepRate(e *entry, c, before count, isNew bool) {
 	}
 	admitted, denied := c.admitted/r.heard, c.denied/r.heard
 	e.peak = max(e.peak, e.pressure, admitted+denied)
+	// The nodes that were not heard are taken to have admitted their share.
+	unheard, isInDebt := refill*(1-r.heard), e.balance < -refill
 	switch {
+	case e.pressure > 0 && r.heard < nearlyAll && admitted+denied < before.admitted+before.denied: // They may have had all that is missing.
+		unheard = max(unheard, min(before.admitted, refill)-c.admitted)
 	case e.pressure == 0 && denied > 0 && admitted <= refill+burst/2: // The nodes' own buckets have held the key, with so many denials.
 		e.pressure = denied
-	case e.pressure == 0 || admitted > surge*max(refill, burst): // A new flood is taken to ignore denials.
+	case e.pressure == 0 || admitted > surge*max(refill, burst) || e.pressure < fewDenials && isInDebt && denied >= fewDenials: // A new flood is taken to ignore denials.
 		e.pressure = max(e.pressure, admitted+denied)
 	case denied > 0: // An epoch with no denial may be the gap between two pulses.
 		// Near the peak few denials say little, so the pressure rises no faster than the admissions call for.
@@ -222,11 +261,23 @@ func (r round) stepRate(e *entry, c, before count, isNew bool) {
 			e.peak = max(e.peak*eased/e.pressure, admitted+denied)
 		}
 		e.pressure = max(seen, eased)
+	case admitted == 0 && !r.Partial && (before.denied > 0 && before.denied < fewDenials || before == count{} && e.pressure < fewDenials):
+		e.pressure = e.pressureOfSleepers(before)
 	case r.Partial && admitted == 0 && e.pass > 0: // The key is on another side, which gets this list at the heal.
 		return
 	}
-	// The nodes that were not heard are taken to have admitted their share.
-	e.pass = e.passFor(max(refill+(e.balance-refill*(1-r.heard))/2, trickle*refill))
+	payback := paybackEpochs + lagPayback*min(c.lag/max(c.admitted, 1), mostLag)
+	if e.pass = e.passFor(max(refill+(e.balance-unheard)/payback, trickle*refill)); e.pressure < fewDenials && isInDebt {
+		e.pass = trickle * refill / max(e.peak, refill) // Silence would otherwise let the next flood pass.
+	}
+}
+
+// pressureOfSleepers returns the pressure after an epoch of silence, which the last few denials are taken to have caused.
+func (e *entry) pressureOfSleepers(before count) float64 {
+	if before.denied == 0 {
+		return 1 / (1/e.pressure + 1)
+	}
+	return min(e.pressure, before.denied/(2-min(before.admitted/e.peak, 1)))
 }
 
 // passFor returns the share of a key's requests to admit, so that it gets an allowance in the next epoch.

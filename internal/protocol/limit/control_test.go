@@ -95,9 +95,10 @@ func TestAfterAHealTheLargerSidesListStands(t *testing.T) {
 func samplesOf() (*report, *list) {
 	rate, quota := Subject{"api", "acme", 0}, Subject{"api", "acme-é", 2e9}
 	vs, postings := versions{{7, 3, "fra-1"}}, []posting{{Subject: quota, standing: standing{MaxAmount - 1, MaxAmount}}}
-	m := &report{1, 2, 3, rank{4, 5}, vs, []row{{rate, count{0.5, 1, 2, 3, 0.25, 0}}, {quota, count{amount: 9, owed: 4}}}, postings}
+	postings[0].holdings = &holdings{[]holding{{1, 20, 0}, {2, 5, 30}}, 10}
+	m := &report{1, 2, 3, rank{4, 5}, vs, []row{{rate, count{0.5, 1, 2, 3, 0.25, 0, demand{}, 8}}, {quota, count{amount: 9, owed: 4, late: demand{5, 6}}}}, postings, 7, true, nil, false}
 	l := &list{
-		rank: rank{1, 2}, hasMajority: true, partial: 3, basis: 4, omitted: 5, reporting: 0.5, versions: vs, changes: postings,
+		rank: rank{1, 2}, hasMajority: true, partial: 3, basis: 4, omitted: 5, reporting: 0.5, versions: vs, changes: postings, holdingsSum: 6,
 		entries: []entry{{rate, 1, 2, 3, 4, 5, 6, 7, -8, 12, 9, 0.5, 0}, {Subject: quota, amount: 1, listed: 1, estimate: 11}},
 	}
 	l.encoded = l.encode()
@@ -133,4 +134,13 @@ func FuzzARootsListCanBeRead(f *testing.F) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestAKeyOnTheNodesThatAreMissingIsNotFreed(t *testing.T) {
+	acme := Subject{Limit: "api", Key: "acme"}
+	last := &list{reporting: 1, entries: []entry{{Subject: acme, amount: 50, listed: 30, throttled: 30, demand: 2000, admitted: 500, peak: 2000, pressure: 2000, pass: 0.25}}}
+	l := nextList(last, map[Subject]*count{acme: {amount: 50, admitted: 160, denied: 480}}, 8, whole, testEpoch, nothingUsed)
+	if pass := l.find(acme).pass; pass < 0.23 || pass > 0.27 {
+		t.Errorf("with 8 reports of 10, which have a third of the key's traffic, %.2f of it passes", pass)
+	}
 }

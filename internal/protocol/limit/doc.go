@@ -25,6 +25,11 @@ const (
 	throttledEpochs = 30
 	// A key owes at most maxDebt refills, and still gets trickle of one while it repays them.
 	maxDebt, trickle = 30, 0.1
+	// A key's balance is spent or repaid over paybackEpochs. With late counts that would swing, so it takes lagPayback more for each epoch of their lag, up to mostLag.
+	paybackEpochs, lagPayback, mostLag = 2, 2, 6
+	// A key that falls silent after under fewDenials has workers that sleep. The end of a pulse has more.
+	// They can save up at most longestSleep refills more than others.
+	fewDenials, longestSleep = 4, 6
 	// Admissions of over surge refills in an epoch are a new flood.
 	surge = 2.5
 	// A key's pressure falls by at most slowEasing in an epoch, since a pulse may follow, or by fastEasing once a whole refill goes to waste.
@@ -63,6 +68,8 @@ const (
 	MaxRate = 1e9
 	// MaxListed is the most keys in a list. Those furthest over come first.
 	MaxListed = 4096
+	// maxBlocked is the most blocked keys that a gate counts in an epoch, or that a list has.
+	maxBlocked = 128
 	// maxKeys is the most keys that a gate counts in an epoch, or that a node adds up, besides the listed ones.
 	maxKeys = 1 << 17
 	// maxRows is the most counts or ledger entries in a report. A list has as many entries that could have waited.

@@ -16,14 +16,14 @@ import (
 const (
 	// A node that starts asks a peer every askGap. Once none has sent it more for catchUpWait, it decides quotas by what it has.
 	askGap, catchUpWait = 400 * time.Millisecond, 3 * time.Second
-	// ledgerWait is how long it waits from its first list, which shows that some node had the whole ledger.
+	// ledgerWait is how long it waits from its first list, or from word of a source, which show that some node had the whole ledger.
 	// Its peers may have started with it, and have nothing more to send for a while.
 	ledgerWait = 20 * time.Second
 	// longestPause is how long a root that waits makes no list.
 	longestPause = time.Minute
 	// overdue is the share of an epoch, from its answer, after which a node asks for the list.
 	overdue = 0.35
-	// maxReferrals is how many a node follows as it starts.
+	// maxReferrals is how many a node follows in an epoch.
 	maxReferrals = 64
 	// maxPage is about the most postings in a reply. A node that starts first gets a short one, which soon shows it that more will come.
 	maxPage, firstPage = 4096, 64
@@ -46,6 +46,9 @@ type downward struct {
 	catchUpBy, waitingSince time.Duration
 	referrals               int
 	fetch                   fetch
+	// source is a node below this one that had the current ledger when the epoch sourceIn was open.
+	source   link.Peer
+	sourceIn int64
 }
 
 // fetch is a comparison of ledgers that takes several pages. A node makes one at a time, since others would bring the same pages.
@@ -98,7 +101,8 @@ func (s *Service) passDown() {
 	for i := range s.down.children {
 		if c := &s.down.children[i]; s.list.follows(c.has) {
 			if body == nil {
-				body = binary.BigEndian.AppendUint32(wire.AppendBool([]byte{formList}, s.down.isInStep), s.gate.Ledger.checksum())
+				checksum, _ := s.gate.Ledger.checksum()
+				body = binary.BigEndian.AppendUint32(wire.AppendBool([]byte{formList}, s.down.isInStep), checksum)
 				body = append(body, s.list.encoded...)
 			}
 			c.has = s.list.rank
@@ -113,12 +117,21 @@ func (s *Service) takeList(from link.Peer, r *wire.Reader) error {
 	if err != nil || !l.follows(s.list.rank) || l.epoch >= s.open {
 		return err
 	}
+	s.hearFrom(l.isEarlier)
 	s.gate.Ledger.merge(l.changes, false)
-	isAlike := s.gate.Ledger.checksum() == checksum
-	if s.enforce(l, isInStep && isAlike); !isInStep || !isAlike {
+	standings, holdings := s.gate.Ledger.checksum()
+	isInStep = isInStep && standings == checksum
+	if s.enforce(l, isInStep); !isInStep || holdings != l.holdingsSum && !l.isEarlier {
 		s.askNow(from)
 	}
 	return nil
+}
+
+// hearFrom takes the release of a message's maker.
+func (s *Service) hearFrom(isEarlier bool) {
+	if isEarlier {
+		s.gate.Ledger.withdrawAll()
+	}
 }
 
 // ask has a peer send its list if that is better, and the parts of its ledger that differ.
@@ -136,7 +149,8 @@ func (s *Service) askNow(peer link.Peer) {
 }
 
 func (s *Service) askFrom(peer link.Peer, shard byte) {
-	s.deliver(peer, appendChecksums(appendRank([]byte{formAsk, shard}, s.list.rank), s.gate.Ledger.checksums()), s.part(1))
+	sums := s.gate.Ledger.checksums()
+	s.deliver(peer, appendChecksums(appendChecksums(appendRank([]byte{formAsk, shard}, s.list.rank), sums.standings), sums.holdings), s.part(1))
 }
 
 // isFetching reports whether a peer is known to have more of the ledger, and is sending it.
@@ -156,21 +170,56 @@ func Refer(l *link.Endpoint, from link.Peer, body []byte, giver func() (link.Pee
 	}
 }
 
+// refer is Refer for a node that takes part. The root may be new itself, so a source comes first.
+func (s *Service) refer(from link.Peer) {
+	if d := &s.down; d.sourceIn == s.open || d.sourceIn == s.open-1 {
+		s.Link.Send(from, link.KindLimits, wire.AppendBool(d.source.Append([]byte{formReferral}), true))
+	} else {
+		Refer(s.Link, from, []byte{formAsk}, s.Giver)
+	}
+}
+
+// noteSource takes a report's word that a node has the current ledger. So the root hears of one within a round, wherever that is.
+func (s *Service) noteSource(source link.Peer) {
+	if source.ID == s.Link.Self().ID {
+		return
+	}
+	if s.down.source, s.down.sourceIn = source, s.open; s.down.catchUpBy != 0 {
+		s.waitForLedger(s.Now.Mono + ledgerWait)
+		s.askNow(source)
+	}
+}
+
 func (s *Service) takeReferral(r *wire.Reader) error {
-	if d, peer := &s.down, link.ReadPeer(r); r.Err() == nil && d.catchUpBy != 0 && d.referrals < maxReferrals && peer.ID != s.Link.Self().ID {
+	d, peer := &s.down, link.ReadPeer(r)
+	isSource := r.Len() > 0 && r.Bool()
+	if r.Err() != nil || d.catchUpBy == 0 || peer.ID == s.Link.Self().ID {
+		return r.Err()
+	}
+	if isSource {
+		s.waitForLedger(s.Now.Mono + ledgerWait)
+	}
+	if d.referrals < maxReferrals {
 		d.referrals++
 		s.askNow(peer)
 	}
-	return r.Err()
+	return nil
 }
 
 func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
-	shard, has, checksums := r.Byte(), readRank(r), readChecksums(r)
+	shard, has, sums := r.Byte(), readRank(r), checksums{standings: readChecksums(r)}
+	isEarlier := r.Len() == 0
+	if !isEarlier {
+		sums.holdings = readChecksums(r)
+	}
 	if r.Err() != nil {
 		return r.Err()
 	}
+	if s.hearFrom(isEarlier); isEarlier {
+		sums.holdings = s.gate.Ledger.checksums().holdings
+	}
 	if !s.isCurrent() && shard == 0 {
-		Refer(s.Link, from, []byte{formAsk}, s.Giver)
+		s.refer(from)
 	}
 	var encoded []byte
 	if s.list.outranks(has) {
@@ -182,7 +231,7 @@ func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
 	}
 	var p page
 	if !s.isAwaitingLedger() || !s.isFetching() { // Otherwise its part would only keep the peer from fetching the whole.
-		p = s.gate.Ledger.differing(&checksums, shard, most)
+		p = s.gate.Ledger.differing(&sums, shard, most)
 	}
 	body := appendRank(wire.AppendBool([]byte{formState, p.next}, s.isCurrent() && p.next == 0), s.list.rank)
 	body = wire.AppendBytes(wire.AppendBytes(body, encoded), p.shards)
@@ -192,10 +241,11 @@ func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
 
 func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
 	next, isInStep, has, encoded := r.Byte(), r.Bool(), readRank(r), r.Bytes(link.MaxMessage)
-	p := page{r.Bytes(shards), readPostings(r), next}
-	if r.Err() != nil {
+	p := page{shards: r.Bytes(shards), next: next}
+	if p.postings, p.isEarlier = readPostings(r); r.Err() != nil {
 		return r.Err()
 	}
+	s.hearFrom(p.isEarlier)
 	hasRisen := s.gate.Ledger.reconcile(p)
 	s.gate.Ledger.expire(s.closedAt())
 	if s.followPage(from, p.next, hasRisen); isInStep {
@@ -236,7 +286,7 @@ func (s *Service) followPage(from link.Peer, next byte, hasRisen bool) {
 func (s *Service) waitForLedger(until time.Duration) {
 	d := &s.down
 	if d.catchUpBy == 0 {
-		d.waitingSince, d.referrals = s.Now.Mono, 0
+		d.waitingSince = s.Now.Mono
 	}
 	d.catchUpBy = max(d.catchUpBy, until)
 }

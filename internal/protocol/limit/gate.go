@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"peerstat/internal/base/clock"
+	"peerstat/internal/base/ident"
 )
 
 // Verdict is what a gate says of a request.
@@ -36,6 +37,8 @@ type Decision struct {
 	RetryAfter time.Duration
 	// Record is the rule's, unless the request counts for nothing here.
 	Record bool
+	// Pass is the share of the key's requests that the fleet admits, or zero if it is not throttled.
+	Pass float64
 }
 
 var (
@@ -65,6 +68,8 @@ type Gate struct {
 	caughtUp bool
 	// isClosed is set for the last save.
 	isClosed bool
+	// blocked is how many subjects of open are.
+	blocked int
 	// uncounted is how many requests have found no room in open.
 	uncounted uint64
 }
@@ -72,14 +77,16 @@ type Gate struct {
 // ruleState is a rule, with what outlasts a reload.
 type ruleState struct {
 	Rule
-	// begins and ends are the Unix times of the period that was last asked for.
-	begins, ends int64
-	decisions    [len(Verdicts)]uint64
+	// period is the one that was last asked for.
+	period    period
+	decisions [len(Verdicts)]uint64
 }
 
 // tally is one subject on one node in one epoch.
 type tally struct {
 	amount, admitted, denied float64
+	// lag is as in count.
+	lag float64
 	// fullAt is the monotonic time at which the node's own token bucket is full again.
 	fullAt time.Duration
 	// untilDenial is how far off the next spaced denial is, as a share of the mean gap. It is zero before the first.
@@ -89,6 +96,7 @@ type tally struct {
 // NewGate returns a gate with no rules.
 func NewGate(epoch time.Duration, seed uint64) *Gate {
 	g := &Gate{epoch: epoch, list: &list{}, random: rand.New(rand.NewPCG(seed, 1))}
+	g.Ledger.holder = max(uint32(ident.Mix(seed, 0, 0)), 1)
 	g.Ledger.Unsaved, g.Ledger.Urgent = make(chan struct{}, 1), make(chan struct{}, 1)
 	return g
 }
@@ -140,6 +148,9 @@ type Question struct {
 	Cost float64
 	// IsServed is set if the request has had its reply already, so that its cost counts whatever is decided.
 	IsServed bool
+	// A served request was allowed Waited ago, by a decision that had this Pass.
+	Pass   float64
+	Waited time.Duration
 }
 
 // Allow decides one request, and counts it.
@@ -179,6 +190,8 @@ func (g *Gate) AllowAll(now clock.Time, questions []Question, decisions []Decisi
 		case verdict == Allowed:
 			decisions[i].Record = false
 			continue
+		case c.plan.Rate == 0 || c.plan.Quota == 0:
+			g.countBlocked(c)
 		case verdict == OverRate && c.tally != nil && denials == 1: // What another limit denies too is no demand on this one.
 			c.tally.denied += c.Cost
 		}
@@ -195,6 +208,8 @@ type claim struct {
 	Question
 	rule *ruleState
 	plan Plan
+	// period is the quota's, if there is one.
+	period period
 	// tally is the rate's, once that has been looked at. pass is the list's, if the key is throttled.
 	tally *tally
 	pass  float64
@@ -202,9 +217,7 @@ type claim struct {
 
 func (c *claim) rate() Subject { return Subject{Limit: c.rule.Name, Key: c.Key} }
 
-func (c *claim) quota(wall time.Duration) Subject {
-	return Subject{c.rule.Name, c.Key, c.rule.periodEnd(wall)}
-}
+func (c *claim) quota() Subject { return Subject{c.rule.Name, c.Key, c.period.id} }
 
 // timeFor returns how long the rate takes to give so many tokens.
 func (c *claim) timeFor(tokens float64) time.Duration {
@@ -214,45 +227,56 @@ func (c *claim) timeFor(tokens float64) time.Duration {
 // judge counts nothing.
 func (g *Gate) judge(now clock.Time, c *claim) Decision {
 	if c.plan.Quota != Unlimited {
-		if wait := g.awaitQuota(now, c.quota(now.Wall), c.plan.Quota, max(c.Cost, 1)); wait > 0 {
-			return Decision{OverQuota, wait, c.rule.Record}
+		c.period = g.periodAt(c.rule, now.Wall, g.caughtUp)
+		if wait := g.awaitQuota(now, c); wait > 0 {
+			return Decision{Verdict: OverQuota, RetryAfter: wait, Record: c.rule.Record}
 		}
 	}
 	if c.plan.Rate != Unlimited {
 		if wait := g.awaitRate(now.Mono, c); wait > 0 {
-			return Decision{OverRate, wait, c.rule.Record}
+			return Decision{OverRate, wait, c.rule.Record, c.pass}
 		}
 	}
-	return Decision{Record: c.rule.Record}
+	return Decision{Record: c.rule.Record, Pass: c.pass}
 }
 
 // admit counts a claim against its rate and its quota.
 func (g *Gate) admit(now clock.Time, c *claim) {
 	if t := c.tally; t != nil {
 		t.fullAt, t.admitted = min(max(t.fullAt, now.Mono)+c.timeFor(c.Cost), now.Mono+2*longestWait), t.admitted+c.Cost
-		// Requests that were denied before they were served had no cost yet. They are taken to be like those that passed.
-		if c.IsServed && c.pass > 0 {
-			t.denied += min(c.Cost*(1/c.pass-1), MaxAmount)
+		if c.IsServed {
+			pass, lag := c.Pass, float64(c.Waited)/float64(g.epoch)
+			if lag > 2*mostLag { // So old a decision is probably that of a request that was never charged.
+				pass = c.pass
+			}
+			// Requests that were denied before they were served had no cost yet. They are taken to be like those that passed with this one.
+			t.denied += min(c.Cost*(1/cmp.Or(pass, 1)-1), MaxAmount)
+			t.lag += c.Cost * min(lag, mostLag)
 		}
 	}
 	if c.plan.Quota != Unlimited && c.Cost > 0 {
-		quota := c.quota(now.Wall)
+		quota := c.quota()
 		g.Ledger.spend(quota, c.plan.Quota, c.Cost)
 		g.tallyOf(quota, c.plan.Quota).admitted += c.Cost
 	}
 }
 
-func (r *ruleState) periodEnd(wall time.Duration) int64 {
-	if now := int64(wall / time.Second); now < r.begins || now >= r.ends {
-		begins, ends := r.Per.Period(time.Unix(now, 0).In(r.Zone))
-		r.begins, r.ends = begins.Unix(), ends.Unix()
+// countBlocked counts the first blocked keys of an epoch, among which are the busy ones.
+func (g *Gate) countBlocked(c *claim) {
+	s := Subject{c.rule.Name, c.Key, blocked}
+	if g.open[s] == nil {
+		if g.blocked == maxBlocked {
+			return
+		}
+		g.blocked++
 	}
-	return r.ends
+	g.tallyOf(s, 1).denied += max(c.Cost, 1)
 }
 
 // awaitQuota returns how long a request must wait for its quota, or zero.
-func (g *Gate) awaitQuota(now clock.Time, s Subject, quota, cost float64) time.Duration {
-	rest := time.Duration(s.Ends)*time.Second - now.Wall
+func (g *Gate) awaitQuota(now clock.Time, c *claim) time.Duration {
+	s, quota, cost := c.quota(), c.plan.Quota, max(c.Cost, 1)
+	rest := time.Duration(c.period.ends)*time.Second - now.Wall
 	if g.Ledger.used(s)+cost > quota {
 		return rest
 	}
@@ -319,7 +343,7 @@ func (g *Gate) tallyOf(s Subject, amount float64) *tally {
 func (g *Gate) close() map[Subject]*tally {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.open, g.closed = nil, g.open
+	g.open, g.closed, g.blocked = nil, g.open, 0
 	return g.closed
 }
 

@@ -11,7 +11,6 @@ import (
 
 	"peerstat/internal/base/calendar"
 	"peerstat/internal/base/clock"
-	"peerstat/internal/testtool/known"
 )
 
 const testEpoch = 10 * time.Second
@@ -156,27 +155,25 @@ func TestAnAgentThatIsStartingDeniesABlockedKey(t *testing.T) {
 
 func TestCostsThatComeAfterTheReplyShowTheDemand(t *testing.T) {
 	g, acme := gateFor(Plan{50, Unlimited}, nil), Subject{Limit: "api", Key: "acme"}
-	g.enforce(&list{entries: []entry{{Subject: acme, throttled: 1, pass: 0.25}}})
+	g.enforce(&list{entries: []entry{{Subject: acme, throttled: 1, pass: 0.01}}})
 	for range 20 {
-		if err := g.AllowAll(at(0), []Question{{"api", "acme", 100, true}}, make([]Decision, 1)); err != nil {
+		if err := g.AllowAll(at(0), []Question{{"api", "acme", 100, true, 0.25, 2 * testEpoch}}, make([]Decision, 1)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if got := g.close()[acme]; got.admitted != 2000 || got.denied != 6000 {
+	if got := g.close()[acme]; got.admitted != 2000 || got.denied != 6000 || got.lag != 4000 {
 		t.Errorf("the tally is %+v", got)
 	}
 }
 
 func TestAnotherPerBeginsFromZero(t *testing.T) {
-	known.Bug(t, "A new `per` keeps the old use if both periods end together", "the hour has none left", func(t *testing.T) {
-		const late = 11*time.Hour + time.Minute
-		g := gateFor(Plan{Unlimited, 1000}, nil)
-		admitted(t, g, late, "acme", 900, 1)
-		g.use([]Rule{{Name: "api", Plan: Plan{Unlimited, 500}, Per: calendar.Hour, Zone: time.UTC}})
-		if admitted(t, g, late, "acme", 1, 1) == 0 {
-			t.Error("the hour has none left")
-		}
-	})
+	const late = 11*time.Hour + time.Minute
+	g := gateFor(Plan{Unlimited, 1000}, nil)
+	admitted(t, g, late, "acme", 900, 1)
+	g.use([]Rule{{Name: "api", Plan: Plan{Unlimited, 500}, Per: calendar.Hour, Zone: time.UTC}})
+	if admitted(t, g, late, "acme", 1, 1) == 0 {
+		t.Error("the hour has none left")
+	}
 }
 
 func TestARequestThatAnotherLimitDeniesIsNoDemand(t *testing.T) {

@@ -22,8 +22,8 @@ const (
 // Ledger is what keys have used of their quotas. It is safe for concurrent use.
 //
 // A node holds what it admits, until that is enough to matter, and then passes it to the root. The root of a majority
-// books it, and every node learns the new sum. Any other root goes on holding it, and tells its side only what has been
-// used at least. So use is in one place until it is booked, and copies of the ledger are merged by taking the higher figure.
+// books it, and every node learns the new sum. Any other root goes on holding it, and tells its side how much (holdings.go).
+// So use is in one place until it is booked, and copies of the ledger are merged by taking the higher figure.
 type Ledger struct {
 	// Unsaved holds a token while there are Changes, and Urgent while they should not wait.
 	Unsaved, Urgent chan struct{}
@@ -31,6 +31,10 @@ type Ledger struct {
 	HasExpired atomic.Bool
 
 	shards [shards]shard
+	// holder names this ledger in holdings. It is never zero, and lasts as long as the held use: across restarts on one disk.
+	holder uint32
+	// mayHaveHoldings is clear if all are withdrawn.
+	mayHaveHoldings atomic.Bool
 	// forgotten counts the keys whose use was dropped to make room.
 	forgotten atomic.Uint64
 }
@@ -38,9 +42,9 @@ type Ledger struct {
 type shard struct {
 	mu       sync.Mutex
 	accounts map[Subject]*account
-	// shared counts the accounts that the fleet knows of, and sum is a checksum of them.
-	shared int
-	sum    uint32
+	// shared counts the accounts that the fleet knows of, and the sums are checksums of their standings and their holdings.
+	shared           int
+	sum, holdingsSum uint32
 	// unsaved are the subjects whose accounts say so.
 	unsaved []Subject
 }
@@ -56,10 +60,12 @@ type posting struct {
 	Subject
 	standing
 	held, quota float64
+	holdings    *holdings
 }
 
 type account struct {
 	standing
+	holdings *holdings
 	// held is use that this node has yet to pass on or book. seen is what it knows to have been used, with its own admissions.
 	held, seen float64
 	// beyond is what a root has yet to add to least, while some of that has been lost.
@@ -70,11 +76,29 @@ type account struct {
 	isNews, isUnsaved bool
 	// waited counts the rounds for which a root has had use that is due, and no room to publish it.
 	waited uint8
+	// unclaimed counts the rounds for which a booking root has seen the holdings as they are, up to lostAfter.
+	unclaimed uint8
 }
 
 func (a *account) isShared() bool { return a.standing != standing{} }
-func (a *account) known() float64 { return max(a.booked, a.least) }
-func (a *account) used() float64  { return max(a.booked+a.held, a.least, a.seen) }
+
+// known returns what the fleet knows a key to have used.
+func (a *account) known() float64 { return max(a.booked+a.holdings.besides(0), a.least) }
+
+// certain leaves out the holdings, since a node may hear that one is booked before it hears that it is withdrawn.
+func (a *account) certain() float64 { return max(a.booked+a.held, a.least, a.seen) }
+
+// used returns the most that a holder knows a key to have used.
+func (a *account) used(holder uint32) float64 {
+	if a.holdings == nil {
+		return a.certain()
+	}
+	return max(a.certain(), a.booked+max(a.held, a.holdings.of(holder).amount)+a.holdings.besides(holder))
+}
+
+func (a *account) posting(s Subject) posting {
+	return posting{Subject: s, standing: a.standing, holdings: a.holdings}
+}
 
 func (l *Ledger) shardOf(s Subject) *shard { return &l.shards[s.hash()%shards] }
 
@@ -183,13 +207,19 @@ func (l *Ledger) raise(sh *shard, s Subject, a *account, to standing) bool {
 	return true
 }
 
+// take merges a posting into its account, and reports whether that has changed.
+func (l *Ledger) take(sh *shard, p posting, a *account) bool {
+	hasRisen := l.raise(sh, p.Subject, a, p.standing)
+	return l.setHoldings(sh, p.Subject, a, a.holdings.merged(p.holdings)) || hasRisen
+}
+
 // used returns the most that this node knows a key to have used.
 func (l *Ledger) used(s Subject) float64 {
 	sh := l.shardOf(s)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if a := sh.accounts[s]; a != nil {
-		return a.used()
+		return a.used(l.holder)
 	}
 	return 0
 }
@@ -197,7 +227,7 @@ func (l *Ledger) used(s Subject) float64 {
 // spend counts an admission on this node. The one that uses a quota up is saved at once, and told to the fleet.
 func (l *Ledger) spend(s Subject, quota, cost float64) {
 	l.update(s, func(sh *shard, a *account) {
-		a.seen, a.held, a.quota = a.used()+cost, a.held+cost, quota
+		a.seen, a.held, a.quota = a.certain()+cost, a.held+cost, quota
 		l.touch(sh, s, a)
 		if a.seen >= quota {
 			a.isNews = l.raise(sh, s, a, standing{least: a.seen}) || a.isNews
@@ -215,12 +245,12 @@ func (l *Ledger) hold(s Subject, quota, use float64) {
 }
 
 // noteAdmitted gives a root a key's admissions of an epoch, whose use it has been handed. If least is still well above all the
-// use that it has, the rest has been lost with an earlier root, or is out of reach. So least then rises by the admissions.
+// use that it has or knows to be held, the rest has been lost with an earlier root, or is out of reach. So least then rises by the admissions.
 func (l *Ledger) noteAdmitted(s Subject, quota, admitted float64) {
 	sh := l.shardOf(s)
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if a := sh.accounts[s]; a != nil && a.least < quota && a.least-a.booked-a.held > (quota-a.least)*2/slack {
+	if a := sh.accounts[s]; a != nil && a.least < quota && a.least-a.booked-a.held-a.holdings.besides(l.holder) > (quota-a.least)*2/slack {
 		a.beyond, a.quota = a.beyond+admitted, quota
 	}
 }
@@ -229,8 +259,8 @@ func (l *Ledger) noteAdmitted(s Subject, quota, admitted float64) {
 func (l *Ledger) merge(postings []posting, isNews bool) (risen []posting) {
 	for _, p := range postings {
 		l.update(p.Subject, func(sh *shard, a *account) {
-			if l.raise(sh, p.Subject, a, p.standing) {
-				a.isNews, risen = a.isNews || isNews, append(risen, p)
+			if l.take(sh, p, a) {
+				a.isNews, risen = a.isNews || isNews, append(risen, a.posting(p.Subject))
 			}
 		})
 	}
@@ -240,18 +270,26 @@ func (l *Ledger) merge(postings []posting, isNews bool) (risen []posting) {
 	return risen
 }
 
+// markNews has some accounts sent to the root again.
+func (l *Ledger) markNews(postings []posting) {
+	for _, p := range postings {
+		l.update(p.Subject, func(_ *shard, a *account) { a.isNews = a.isShared() })
+	}
+}
+
 // release gives up the use that is due to go to the root, and returns the news for it.
-// Use is due once it is a share of what is left of the quota, and at once if isListed.
-func (l *Ledger) release(share float64, isListed func(Subject) bool, give func(s Subject, quota, use float64)) (news []posting) {
+// Use is due once it is a share of what is left of the quota, and at once if isListed or published as a holding.
+func (l *Ledger) release(now int64, share float64, isListed func(Subject) bool, give func(s Subject, quota, use float64)) (news []posting) {
 	l.each(func(sh *shard, s Subject, a *account) {
-		if a.held > 0 && (a.held >= (a.quota-a.known())*share || isListed(s)) {
+		if a.held > 0 && (a.held >= (a.quota-a.known())*share || isListed(s) || a.holdings.of(l.holder).amount > 0) {
 			give(s, a.quota, a.held)
-			a.seen, a.held = a.used(), 0
+			a.seen, a.held = a.certain(), 0
+			a.isNews = l.setHoldings(sh, s, a, a.holdings.with(l.holder, 0, now)) || a.isNews
 			l.touch(sh, s, a)
 			signal(l.Urgent) // After a crash the saved use would be passed on again.
 		}
 		if a.isNews {
-			a.isNews, news = false, append(news, posting{Subject: s, standing: a.standing})
+			a.isNews, news = false, append(news, a.posting(s))
 		}
 	})
 	return sorted(news)
@@ -261,15 +299,21 @@ func (l *Ledger) release(share float64, isListed func(Subject) bool, give func(s
 //
 // All news is published at once, and all use that spends a quota. Of other use that is due, maxRows keys' is: first that which
 // has waited longest, or is most of what is left. So however many keys are busy, none waits for over twice turns rounds.
-func (l *Ledger) publish(mayBook bool, isListed func(Subject) bool) (changes []posting, omitted int) {
+func (l *Ledger) publish(now int64, mayBook bool, isListed func(Subject) bool) (changes []posting, omitted int) {
 	post := func(sh *shard, s Subject, a *account) {
 		sum := a.booked + a.held
 		to := standing{least: max(sum, a.least+a.beyond)}
 		if mayBook {
 			to.booked = sum
 		}
-		if a.waited, a.beyond = 0, 0; l.raise(sh, s, a, to) {
-			a.isNews, a.held = true, sum-a.booked
+		if mayBook && a.unclaimed == lostAfter { // The bound keeps what lost holders had, whatever becomes of their holdings.
+			to.least = max(to.least, sum+a.holdings.besides(l.holder))
+		}
+		hasRisen := l.raise(sh, s, a, to)
+		a.waited, a.beyond, a.held = 0, 0, sum-a.booked
+		next := a.holdings.with(l.holder, a.held, now).without(func(h holding) bool { return h.amount == 0 && h.stamp < now-withdrawnFor })
+		if l.setHoldings(sh, s, a, next) || hasRisen {
+			a.isNews = true
 			signal(l.Urgent)
 		} else if !a.isShared() {
 			omitted++
@@ -277,12 +321,18 @@ func (l *Ledger) publish(mayBook bool, isListed func(Subject) bool) (changes []p
 	}
 	var due []weighed
 	l.each(func(sh *shard, s Subject, a *account) {
-		more, left := a.booked+a.held-a.known(), a.quota-a.known()
-		if a.beyond > 0 {
-			more = max(more, a.beyond)
+		// more is the use that no other node knows of.
+		published, left := a.holdings.of(l.holder).amount, a.quota-a.known()
+		more := max(a.held-published, a.beyond)
+		isLight := more < left/slack && !isListed(s)
+		if mayBook && a.unclaimed < lostAfter && a.holdings.besides(l.holder) > 0 {
+			a.unclaimed++
+			a.isNews = a.isNews || a.unclaimed == lostAfter
 		}
 		switch {
-		case a.held+a.beyond == 0 || more <= 0 && !mayBook || more > 0 && more < left/slack && !isListed(s):
+		case a.isNews && a.unclaimed == lostAfter:
+			post(sh, s, a)
+		case a.held+a.beyond == 0 || (more <= 0 || isLight) && (!mayBook || published == 0 && a.booked+a.held > a.least):
 		case more >= left && left > 0 || a.isNews || !a.isShared() && sh.shared >= shardKeys:
 			post(sh, s, a)
 		default:
@@ -299,7 +349,7 @@ func (l *Ledger) publish(mayBook bool, isListed func(Subject) bool) (changes []p
 	}
 	l.each(func(_ *shard, s Subject, a *account) {
 		if a.isNews {
-			a.isNews, changes = false, append(changes, posting{Subject: s, standing: a.standing})
+			a.isNews, changes = false, append(changes, a.posting(s))
 		}
 	})
 	return sorted(changes), omitted
@@ -317,6 +367,7 @@ func (l *Ledger) expire(now int64) {
 			delete(sh.accounts, s)
 			l.HasExpired.Store(true)
 			signal(l.Unsaved)
+			sh.holdingsSum -= a.holdings.checksum(s)
 			if sh.sum -= a.checksum(s); a.isShared() {
 				sh.shared--
 			}
@@ -325,26 +376,30 @@ func (l *Ledger) expire(now int64) {
 }
 
 // hasShared reports whether the ledger has any account that the fleet knows of.
-func (l *Ledger) hasShared() bool { return l.checksums() != [shards]uint32{} }
+func (l *Ledger) hasShared() bool { return l.checksums() != checksums{} }
 
-// checksums returns one for each shard. Full shards cannot be brought to agree, so all have the same.
-func (l *Ledger) checksums() (sums [shards]uint32) {
+// checksums are those of each shard's standings, and of its holdings.
+type checksums struct{ standings, holdings [shards]uint32 }
+
+// checksums gives all full shards the same, since those cannot be brought to agree.
+func (l *Ledger) checksums() (sums checksums) {
 	for i := range l.shards {
 		sh := &l.shards[i]
 		sh.mu.Lock()
-		if sums[i] = sh.sum; sh.shared >= shardKeys {
-			sums[i] = math.MaxUint32
+		if sums.standings[i], sums.holdings[i] = sh.sum, sh.holdingsSum; sh.shared >= shardKeys {
+			sums.standings[i], sums.holdings[i] = math.MaxUint32, 0
 		}
 		sh.mu.Unlock()
 	}
 	return sums
 }
 
-func (l *Ledger) checksum() (sum uint32) {
-	for _, s := range l.checksums() {
-		sum += s
+func (l *Ledger) checksum() (standings, holdings uint32) {
+	sums := l.checksums()
+	for i := range shards {
+		standings, holdings = standings+sums.standings[i], holdings+sums.holdings[i]
 	}
-	return sum
+	return standings, holdings
 }
 
 // page is all the shared accounts of some shards.
@@ -353,21 +408,23 @@ type page struct {
 	postings []posting
 	// next is the shard at which a further page begins, or zero if this is the last.
 	next byte
+	// isEarlier is set in one from a release that has no holdings.
+	isEarlier bool
 }
 
 // differing returns the shards from one on whose checksums are not those of a peer, until they have so many postings.
-func (l *Ledger) differing(theirs *[shards]uint32, from byte, most int) (p page) {
+func (l *Ledger) differing(theirs *checksums, from byte, most int) (p page) {
 	sums := l.checksums()
 	for i := int(from); i < shards && p.next == 0; i++ {
 		switch {
-		case sums[i] == theirs[i]:
+		case sums.standings[i] == theirs.standings[i] && sums.holdings[i] == theirs.holdings[i]:
 		case len(p.postings) >= most:
 			p.next = byte(i)
 		default:
 			p.shards = append(p.shards, byte(i))
 			l.shards[i].each(func(_ *shard, s Subject, a *account) {
 				if a.isShared() {
-					p.postings = append(p.postings, posting{Subject: s, standing: a.standing})
+					p.postings = append(p.postings, a.posting(s))
 				}
 			})
 		}
@@ -379,12 +436,14 @@ func (l *Ledger) differing(theirs *[shards]uint32, from byte, most int) (p page)
 // reconcile takes a peer's page, and reports whether any of it was new. Whatever this node knows better becomes news.
 func (l *Ledger) reconcile(p page) (hasRisen bool) {
 	hasRisen = len(l.merge(p.postings, false)) > 0
-	theirs := make(map[Subject]standing, len(p.postings))
+	theirs := make(map[Subject]posting, len(p.postings))
 	for _, one := range p.postings {
-		theirs[one.Subject] = one.standing
+		theirs[one.Subject] = one
 	}
 	for _, i := range p.shards {
-		l.shards[i].each(func(_ *shard, s Subject, a *account) { a.isNews = a.isNews || a.standing != theirs[s] })
+		l.shards[i].each(func(_ *shard, s Subject, a *account) {
+			a.isNews = a.isNews || a.standing != theirs[s].standing || !p.isEarlier && !a.holdings.equal(theirs[s].holdings)
+		})
 	}
 	return hasRisen
 }

@@ -17,7 +17,7 @@ func TestASavedLedgerIsRestored(t *testing.T) {
 	l.spend(subject("released"), 1000, 500)
 	l.spend(subject("held"), 1000, 1)
 	file := l.Changes(true)
-	l.release(0.1, func(Subject) bool { return false }, func(Subject, float64, float64) {})
+	l.release(0, 0.1, func(Subject) bool { return false }, func(Subject, float64, float64) {})
 	l.merge([]posting{{Subject: subject("booked"), standing: standing{booked: 7}}}, false)
 	l.spend(subject("held"), 1000, 2)
 	file = append(file, l.Changes(false)...)
@@ -55,13 +55,13 @@ func TestLedgersAgreeWhateverTheOrder(t *testing.T) {
 	half.merge(postings[:1500], false)
 	slices.Reverse(postings)
 	other.merge(slices.Concat(postings, postings), false)
-	if one.checksum() != other.checksum() || one.checksum() == half.checksum() {
+	if one.checksums() != other.checksums() || one.checksums() == half.checksums() {
 		t.Fatal("checksums do not tell whether ledgers are alike")
 	}
 	if half.reconcile(one.differing(new(half.checksums()), 0, maxPage)); half.checksums() != one.checksums() {
 		t.Error("a ledger differs from one that it has been reconciled with")
 	}
-	if one.expire(2e9); one.checksum() != 0 {
+	if one.expire(2e9); one.hasShared() {
 		t.Error("a period that has ended is kept")
 	}
 }
@@ -78,7 +78,7 @@ func TestEveryKeyOfAFullLedgerIsPublishedInTurn(t *testing.T) {
 		for _, s := range subjects {
 			root.hold(s, 1e6, 1)
 		}
-		changes, omitted := root.publish(true, func(Subject) bool { return true })
+		changes, omitted := root.publish(0, true, func(Subject) bool { return true })
 		if len(changes) > maxRows || omitted > 0 || root.forgotten.Load() > 0 {
 			t.Fatalf("%d changes, with %d keys omitted and %d forgotten", len(changes), omitted, root.forgotten.Load())
 		}

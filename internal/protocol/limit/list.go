@@ -43,7 +43,10 @@ type list struct {
 	versions versions
 	// changes are the ledger's, since the last list.
 	changes []posting
-	encoded []byte
+	// holdingsSum is the checksum of that ledger's holdings. A list that isEarlier is from a release that has none.
+	holdingsSum uint32
+	isEarlier   bool
+	encoded     []byte
 }
 
 func (l *list) find(s Subject) *entry {

@@ -9,6 +9,7 @@ import (
 	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/link"
 )
 
 // A message's first byte is its form.
@@ -119,28 +120,84 @@ func readRows[Row any](r *wire.Reader, read func(*table, *Row)) (rows []Row) {
 	return rows
 }
 
+// appendSparse writes a field that only some rows have, each after the step from the last such row's place.
+func appendSparse[Row any](b []byte, rows []Row, has func(Row) bool, appendField func([]byte, Row) []byte) []byte {
+	var fields []byte
+	count, last := 0, 0
+	for i, row := range rows {
+		if has(row) {
+			fields = appendField(wire.AppendInt(fields, i-last), row)
+			count, last = count+1, i
+		}
+	}
+	return append(wire.AppendInt(b, count), fields...)
+}
+
+func readSparse[Row any](r *wire.Reader, rows []Row, readField func(*Row)) {
+	at := 0
+	for range r.Int(len(rows)) {
+		at += r.Int(len(rows) - 1 - at)
+		readField(&rows[at])
+	}
+}
+
 func appendPostings(b []byte, postings []posting) []byte {
 	var t table
 	b = wire.AppendInt(b, len(postings))
 	for _, p := range postings {
 		b = t.append(b, p.Subject, p.quota, p.booked, p.least, p.held)
 	}
+	return appendSparse(b, postings, func(p posting) bool { return p.holdings != nil }, func(b []byte, p posting) []byte { return p.holdings.append(b) })
+}
+
+// readPostings also reports whether they are from an earlier release, which writes nothing after their rows.
+func readPostings(r *wire.Reader) (postings []posting, isEarlier bool) {
+	postings = readRows(r, func(t *table, p *posting) { p.Subject = t.read(r, nil, &p.quota, &p.booked, &p.least, &p.held) })
+	if r.Len() == 0 {
+		return postings, true
+	}
+	readSparse(r, postings, func(p *posting) { p.holdings = readHoldings(r) })
+	return postings, false
+}
+
+func (h *holdings) append(b []byte) []byte {
+	b = wire.AppendInt(binary.AppendVarint(b, h.horizon), len(h.all))
+	for _, one := range h.all {
+		b = appendNumber(binary.AppendVarint(binary.BigEndian.AppendUint32(b, one.holder), one.stamp), one.amount)
+	}
 	return b
 }
 
-func readPostings(r *wire.Reader) []posting {
-	return readRows(r, func(t *table, p *posting) { p.Subject = t.read(r, nil, &p.quota, &p.booked, &p.least, &p.held) })
+func readHoldings(r *wire.Reader) *holdings {
+	h, last := &holdings{horizon: r.Varint()}, uint32(0)
+	for range r.Int(maxHoldings) {
+		one := holding{r.Uint32(), r.Varint(), readNumber(r)}
+		if one.holder <= last || one.amount < 0 {
+			r.Fail("a holding is negative or out of order")
+		}
+		h.all, last = append(h.all, one), one.holder
+	}
+	return h
 }
 
-func readRecord(record []byte) ([]posting, error) {
+func encodeRecord(postings []posting, holder uint32) []byte {
+	return binary.BigEndian.AppendUint32(appendPostings([]byte{recordFormat}, postings), holder)
+}
+
+// readRecord gives the holder zero for an earlier release's record.
+func readRecord(record []byte) (postings []posting, holder uint32, err error) {
 	r := wire.NewReader(record)
 	if r.Byte() != recordFormat {
 		r.Fail("the record has an unknown format")
 	}
-	if postings := readPostings(r); r.Err() == nil {
-		return postings, nil
+	postings, isEarlier := readPostings(r)
+	if !isEarlier {
+		holder = r.Uint32()
 	}
-	return nil, r.Err()
+	if r.Err() != nil {
+		return nil, 0, r.Err()
+	}
+	return postings, holder, nil
 }
 
 func appendRank(b []byte, k rank) []byte {
@@ -181,6 +238,13 @@ type report struct {
 	versions versions
 	rows     []row
 	news     []posting
+	// late is how many nodes the rows' late demand is from.
+	late int
+	// isCurrent is set if the sender has the current ledger. If not, source may be a node below it that has.
+	isCurrent bool
+	source    *link.Peer
+	// isEarlier is set in one that has come from an earlier release.
+	isEarlier bool
 }
 
 func (m *report) encode() []byte {
@@ -190,7 +254,13 @@ func (m *report) encode() []byte {
 	for _, c := range m.rows {
 		b = t.append(b, c.Subject, c.amount, c.admitted, c.denied, c.owed, c.carried, c.usual)
 	}
-	return appendPostings(b, m.news)
+	if b = wire.AppendBool(wire.AppendBool(appendPostings(b, m.news), m.isCurrent), m.source != nil); m.source != nil {
+		b = m.source.Append(b)
+	}
+	b = wire.AppendInt(b, m.late)
+	return appendSparse(b, m.rows, func(c row) bool { return c.late != demand{} || c.lag > 0 }, func(b []byte, c row) []byte {
+		return appendNumber(appendNumber(appendNumber(b, c.late.admitted), c.late.denied), c.lag)
+	})
 }
 
 func readReport(r *wire.Reader) *report {
@@ -200,7 +270,18 @@ func readReport(r *wire.Reader) *report {
 			r.Fail("a count has no limit")
 		}
 	})
-	m.news = readPostings(r)
+	if m.news, m.isEarlier = readPostings(r); m.isEarlier {
+		return m
+	}
+	if m.isCurrent = r.Bool(); r.Bool() {
+		m.source = new(link.ReadPeer(r))
+	}
+	m.late = r.Int(math.MaxInt32)
+	readSparse(r, m.rows, func(c *row) {
+		if c.late, c.lag = (demand{readNumber(r), readNumber(r)}), readNumber(r); min(c.late.admitted, c.late.denied, c.lag) < 0 {
+			r.Fail("a count is negative")
+		}
+	})
 	return m
 }
 
@@ -212,7 +293,7 @@ func (l *list) encode() []byte {
 		b = t.append(b, e.Subject, e.amount, e.demand, e.admitted, e.usual, e.balance, e.pressure, e.pass, e.unseen, max(e.estimate, e.peak))
 		b = append(b, e.listed, e.throttled)
 	}
-	return appendPostings(b, l.changes)
+	return binary.BigEndian.AppendUint32(appendPostings(b, l.changes), l.holdingsSum)
 }
 
 // readList keeps the bytes.
@@ -230,7 +311,10 @@ func readList(encoded []byte) (*list, error) {
 			r.Fail("an entry has no limit")
 		}
 	})
-	if l.changes = readPostings(r); len(l.entries) > MaxListed {
+	if l.changes, l.isEarlier = readPostings(r); !l.isEarlier {
+		l.holdingsSum = r.Uint32()
+	}
+	if len(l.entries) > MaxListed {
 		r.Fail("the list is too long")
 	}
 	return l, r.Err()

@@ -124,43 +124,62 @@ func TestLimitsHoldOverSlowLinks(t *testing.T) {
 
 func TestUseOnBothSidesAddsUpThoughOneLosesItsRoot(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A disk that is lost in a partition can refill part of a quota", "more than is left", func(t *testing.T) {
-		const quota, each = 10_000, 3000
-		most := 0.0
-		for lost := 6; lost < nodes; lost++ {
-			w := newWorld(t, scenario.Options{}, quotaOf(quota))
-			w.run(3*epoch, nil)
-			heal := w.Cut(scenario.Regions(2))
-			w.run(2*epoch, nil)
-			w.admits(0, "acme", each)
-			w.admits(lost, "acme", each)
-			w.run(3*epoch, nil)
-			w.Kill(lost)
-			w.Wipe(lost)
-			w.Start(lost, scenario.EmptyDisk)
-			w.run(3*epoch, nil)
-			heal()
-			w.run(6*epoch, nil)
-			most = max(most, w.drain("acme"))
-		}
-		if most > quota-each {
-			known.Errorf(t, "the key gets %v, so both sides' use is lost", most)
-		} else if left := float64(quota - 2*each); most > left+left/16 {
-			t.Errorf("the key gets %v, more than is left", most)
-		}
-	})
+	const quota, each = 10_000, 3000
+	most := 0.0
+	for lost := 6; lost < nodes; lost++ {
+		w := newWorld(t, scenario.Options{}, quotaOf(quota))
+		w.run(3*epoch, nil)
+		heal := w.Cut(scenario.Regions(2))
+		w.run(2*epoch, nil)
+		w.admits(0, "acme", each)
+		w.admits(lost, "acme", each)
+		w.run(3*epoch, nil)
+		w.Kill(lost)
+		w.Wipe(lost)
+		w.Start(lost, scenario.EmptyDisk)
+		w.run(3*epoch, nil)
+		heal()
+		w.run(6*epoch, nil)
+		most = max(most, w.drain("acme"))
+	}
+	if most > quota-each {
+		t.Errorf("the key gets %v, so both sides' use is lost", most)
+	} else if left := float64(quota - 2*each); most > left+left/16 {
+		t.Errorf("the key gets %v, more than is left", most)
+	}
 }
 
-func TestARateHoldsBehindAVerySlowLink(t *testing.T) {
+// behindASlowLink has three floods and a quota's key, while one region's links are slower by a delay each way.
+func behindASlowLink(t *testing.T, region int, delay time.Duration) {
+	const quota = 3000
+	w := newWorld(t, scenario.Options{}, limit.Plan{})
+	w.withQuota(quota)
+	w.run(2*epoch, nil)
+	w.Impair(scenario.LinkFault{From: scenario.Regions(region), To: scenario.Regions((region+1)%3, (region+2)%3), Delay: delay})
+	s := w.spender(0)
+	w.serve([]customer{
+		{name: "far", workers: 1, habit: steady(4), place: inLastRegion(1), from: 120, low: 0.85, high: 1.25},
+		{name: "near", workers: 1, habit: steady(4), place: inLastRegion(0), from: 120, low: 0.85, high: 1.25},
+		{name: "spread", workers: 1, habit: steady(4), from: 120, low: 0.85, high: 1.25},
+	}, 300, func(int) {
+		for range 20 {
+			s.request()
+		}
+	})
+	if s.admitted < quota || s.admitted > quota+lateUse {
+		t.Errorf("a quota of %d is not held: it has admitted %d", quota, s.admitted)
+	}
+}
+
+func TestLimitsHoldBehindAVerySlowLink(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "Behind a link that is over a second slower each way, rates and quotas are not held", "is not held", func(t *testing.T) {
-		w := newWorld(t, scenario.Options{}, rateOnly)
-		w.run(2*epoch, nil)
-		w.Impair(scenario.LinkFault{From: scenario.Regions(2), To: scenario.Regions(0, 1), Delay: 1500 * time.Millisecond})
-		w.serve([]customer{
-			{name: "far", workers: 1, habit: steady(4), place: inLastRegion(1), from: 120, low: 0.85, high: 1.25},
-			{name: "near", workers: 1, habit: steady(4), place: inLastRegion(0), from: 120, low: 0.85, high: 1.25},
-			{name: "spread", workers: 1, habit: steady(4), from: 120, low: 0.85, high: 1.25},
-		}, 300, func(int) {})
+	behindASlowLink(t, 2, 1500*time.Millisecond)
+}
+
+func TestLimitsHoldBehindALinkThatSplitsTheTree(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "Behind a link that is two seconds slower each way, rates and quotas are not held", "is not held", func(t *testing.T) {
+		behindASlowLink(t, 2, 3*time.Second)
 	})
 }

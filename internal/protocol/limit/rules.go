@@ -88,11 +88,14 @@ func versionOf(rules []Rule) uint32 {
 // Subject is what is counted: the rate of one key of a limit, or one period of its quota.
 type Subject struct {
 	Limit, Key string
-	// Ends is the Unix time at which the quota's period ends. It is zero for a rate.
+	// Ends is the Unix time at which the quota's period ends. It is zero for a rate, and blocked for a key whose plan has a zero.
 	Ends int64
 }
 
-func (s Subject) isQuota() bool { return s.Ends != 0 }
+// blocked is the Ends of a subject that is counted only to be shown. An earlier release takes it for a period that has ended.
+const blocked = 1
+
+func (s Subject) isQuota() bool { return s.Ends > blocked }
 
 func (s Subject) compare(o Subject) int {
 	if c := cmp.Or(strings.Compare(s.Limit, o.Limit), cmp.Compare(s.Ends, o.Ends)); c != 0 {

@@ -21,7 +21,7 @@ func (l *Ledger) Changes(all bool) []byte {
 	}
 	var postings []posting
 	note := func(s Subject, a *account) {
-		postings = append(postings, posting{s, a.standing, a.held, a.quota})
+		postings = append(postings, posting{s, a.standing, a.held, a.quota, a.holdings})
 	}
 	for i := range l.shards {
 		sh := &l.shards[i]
@@ -45,24 +45,26 @@ func (l *Ledger) Changes(all bool) []byte {
 	}
 	var file []byte
 	for chunk := range slices.Chunk(sorted(postings), maxRows) {
-		file = disk.AppendFrame(file, appendPostings([]byte{recordFormat}, chunk))
+		file = disk.AppendFrame(file, encodeRecord(chunk, l.holder))
 	}
 	return file
 }
 
 // Restore takes all that it can read of an earlier process's file. From a copy of a disk it takes no held use,
-// which the original may have passed on.
+// which the original may have passed on, nor the name that it was held by.
 func (l *Ledger) Restore(file []byte, isCopy bool) (err error) {
 	for record, isSound := range disk.AllFrames(file) {
 		if !isSound {
 			err = errors.New("a checksum is wrong")
 			continue
 		}
-		postings, readErr := readRecord(record)
-		err = cmp.Or(err, readErr)
+		postings, holder, readErr := readRecord(record)
+		if err = cmp.Or(err, readErr); holder != 0 && !isCopy {
+			l.holder = holder
+		}
 		for _, p := range postings {
 			l.update(p.Subject, func(sh *shard, a *account) {
-				l.raise(sh, p.Subject, a, p.standing)
+				l.take(sh, p, a)
 				if !isCopy {
 					a.held, a.quota = p.held, p.quota
 				}

@@ -85,6 +85,8 @@ func (s *Service) Answered(side Side) {
 	}
 	if side.Epoch > s.side.Epoch {
 		s.sideAt = s.Now.Mono
+	} else if s.side.Partial && !side.Partial {
+		s.up.wholeAfter = s.Now.Mono - s.sideAt
 	}
 	if s.version != 0 && side.Epoch == s.down.currentIn+1 {
 		s.down.currentIn++
@@ -106,7 +108,7 @@ func (s *Service) advance(closed int64) {
 		s.side = Side{}
 	}
 	s.closeEpoch(open)
-	s.down.children, s.down.isBehind = nil, false
+	s.down.children, s.down.isBehind, s.down.referrals = nil, false, 0
 	if age := open - 1 - s.list.epoch; s.list.epoch != 0 && (age > staleEpochs || age < 0) {
 		s.enforce(&list{}, false)
 	}

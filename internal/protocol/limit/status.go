@@ -50,6 +50,14 @@ type QuotaStatus struct {
 	Estimated bool
 }
 
+// share returns how much of its quota the key has used. A quota of zero is all used.
+func (q QuotaStatus) share() float64 {
+	if q.Quota == 0 {
+		return 1
+	}
+	return q.Used / q.Quota
+}
+
 // Status returns how things stand at a wall time.
 func (g *Gate) Status(wall time.Duration) Status {
 	g.mu.Lock()
@@ -58,10 +66,12 @@ func (g *Gate) Status(wall time.Duration) Status {
 		Version: g.version, Versions: l.versions, Epoch: l.epoch, Nodes: l.nodes, Partial: l.partial > 0, Omitted: l.omitted,
 		Uncounted: g.uncounted, Forgotten: g.Ledger.forgotten.Load(),
 	}
+	periods := map[string]int64{}
 	for _, r := range g.rules {
 		s.Rules = append(s.Rules, RuleStatus{Rule: r.Rule, Decisions: r.decisions})
 		if r.Per != "" {
-			s.Rules[len(s.Rules)-1].Ends = time.Unix(r.periodEnd(wall), 0).In(r.Zone)
+			p := g.periodAt(r, wall, false)
+			periods[r.Name], s.Rules[len(s.Rules)-1].Ends = p.id, time.Unix(p.ends, 0).In(r.Zone)
 		}
 	}
 	g.mu.Unlock()
@@ -74,29 +84,39 @@ func (g *Gate) Status(wall time.Duration) Status {
 		byName[s.Rules[i].Name] = &s.Rules[i]
 	}
 	for _, e := range l.entries {
-		if r := byName[e.Limit]; r != nil && !e.isQuota() && r.planOf(e.Key).Rate != Unlimited {
+		r := byName[e.Limit]
+		if r == nil || e.isQuota() {
+			continue
+		}
+		switch plan := r.planOf(e.Key); {
+		case e.Ends == blocked && plan.Rate == 0:
+			r.Rates = append(r.Rates, RateStatus{Key: e.Key, Demand: e.demand / g.epoch.Seconds()})
+		case e.Ends == blocked && plan.Quota == 0:
+			r.Quotas = append(r.Quotas, QuotaStatus{Key: e.Key, Used: g.Ledger.used(Subject{e.Limit, e.Key, periods[e.Limit]})})
+		case e.Ends != blocked && plan.Rate != 0 && plan.Rate != Unlimited:
 			r.Rates = append(r.Rates, e.status(g.epoch))
 		}
 	}
 	g.Ledger.each(func(_ *shard, subject Subject, a *account) {
 		r := byName[subject.Limit]
-		if r == nil || r.Ends.Unix() != subject.Ends {
+		if r == nil || periods[r.Name] != subject.Ends {
 			return
 		}
-		q, e := QuotaStatus{Key: subject.Key, Quota: r.planOf(subject.Key).Quota, Used: a.used()}, l.find(subject)
+		q, e := QuotaStatus{Key: subject.Key, Quota: r.planOf(subject.Key).Quota, Used: a.used(g.Ledger.holder)}, l.find(subject)
 		if e != nil && e.estimate > q.Used {
 			q.Used, q.Estimated = e.estimate, true
 		}
-		if q.Quota != Unlimited && (e != nil || q.Used >= near*q.Quota) {
+		isShown := q.Quota == 0 && r.planOf(q.Key).Rate != 0 && l.find(Subject{subject.Limit, subject.Key, blocked}) != nil
+		if !isShown && q.Quota != Unlimited && (e != nil || q.Used >= near*q.Quota) {
 			r.Quotas = append(r.Quotas, q)
 		}
 	})
 	for _, r := range s.Rules {
 		slices.SortFunc(r.Rates, func(a, b RateStatus) int {
-			return cmp.Or(cmp.Compare(a.Pass, b.Pass), cmp.Compare(b.Demand/b.Rate, a.Demand/a.Rate), cmp.Compare(a.Key, b.Key))
+			return cmp.Or(cmp.Compare(a.Pass, b.Pass), cmp.Compare(b.Demand*a.Rate, a.Demand*b.Rate), cmp.Compare(b.Demand, a.Demand), cmp.Compare(a.Key, b.Key))
 		})
 		slices.SortFunc(r.Quotas, func(a, b QuotaStatus) int {
-			return cmp.Or(cmp.Compare(b.Used/b.Quota, a.Used/a.Quota), cmp.Compare(a.Key, b.Key))
+			return cmp.Or(cmp.Compare(b.share(), a.share()), cmp.Compare(a.Key, b.Key))
 		})
 	}
 	return s

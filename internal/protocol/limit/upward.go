@@ -20,6 +20,8 @@ const (
 	leafWait, gatherWait = 0.01, 0.025
 	// A root decides once all have reported, or after rootWait. If many have not, or some were as slow in the last round, it waits until lastWait at most.
 	rootWait, lastWait = 0.15, 0.3
+	// One whose last answer was whole only after a while waits as long for this one, and until wholeWait at most.
+	wholeWait = 0.48
 	// A root that decides later than lateRoot has been paused.
 	lateRoot = 0.5
 )
@@ -47,6 +49,8 @@ type upward struct {
 	pile     map[Subject]*count
 	versions versions
 	news     []posting
+	// late is how many nodes' counts of the round before are on the pile, as its late demand.
+	late int
 	// isDue is set if those are to be reported to the parent, which happens no earlier than flushAt.
 	isDue   bool
 	flushAt time.Duration
@@ -60,6 +64,8 @@ type upward struct {
 	replicas []replica
 	// slowest is how long after its answer the node took its last report of this round, and wasSlowest that of the round before.
 	slowest, wasSlowest time.Duration
+	// wholeAfter is how long after its first answer the node had one that was not partial, if that first one was. wasWholeAfter is that of the round before.
+	wholeAfter, wasWholeAfter time.Duration
 	// hasHandedOver is set once a process that is stopping has reported.
 	hasHandedOver bool
 
@@ -85,19 +91,23 @@ type receipt struct {
 	serial uint64
 }
 
-// closeEpoch begins a round. Of the counts that have missed theirs, only admissions still matter.
+// closeEpoch begins a round. Counts that have missed theirs go into it.
 func (s *Service) closeEpoch(open int64) {
 	u := &s.up
 	s.collect()
 	left := u.pile
-	u.pile = map[Subject]*count{}
+	u.pile, u.late = map[Subject]*count{}, 0
+	age := count.aged
+	if s.list.epoch == s.open-1 && open == s.open+1 {
+		age, u.late = count.delayed, u.versions.nodes()
+	}
 	for subject, c := range left {
-		s.heap(subject, c.aged())
+		s.heap(subject, age(*c))
 	}
 	s.open = open
 	u.own, u.isCollected, u.versions, u.parent, u.isReleased = s.gate.close(), false, nil, link.Peer{}, false
 	u.wasParent, u.flushAt = len(s.down.children) > 0, 0
-	u.slowest, u.wasSlowest = 0, u.slowest
+	u.slowest, u.wasSlowest, u.wholeAfter, u.wasWholeAfter = 0, u.slowest, 0, u.wholeAfter
 	maps.DeleteFunc(u.receipts, func(_ receipt, epoch int64) bool {
 		return s.Epochs.Close(epoch)+takeWait+2*ackWait < s.Now.Wall || epoch > open
 	})
@@ -105,12 +115,13 @@ func (s *Service) closeEpoch(open int64) {
 
 // heap adds a count to the pile. What finds no room there is dropped, but for use of a quota.
 func (s *Service) heap(subject Subject, c count) {
-	if c.admitted+c.denied+c.usual == 0 && (c.carried == 0 || s.list.find(subject) == nil) && c.owed == 0 {
+	if c.admitted+c.denied+c.usual == 0 && c.late == (demand{}) && (c.carried == 0 || s.list.find(subject) == nil) && c.owed == 0 {
 		return
 	}
 	switch sum := s.up.pile[subject]; {
 	case sum != nil:
 		sum.add(c)
+	case subject.Ends == blocked && len(s.up.pile) >= maxKeys/2:
 	case len(s.up.pile) < maxKeys || s.list.find(subject) != nil || c.owed > 0 && len(s.up.pile) < maxKeys+shards*shardKeys:
 		s.up.pile[subject] = new(c)
 	case c.owed > 0:
@@ -134,7 +145,7 @@ func (s *Service) collect() {
 			chance = min(samples*(t.admitted+t.denied)/s.listedFrom(subject, t.amount), 1)
 		}
 		if unit(ident.Mix(subject.hash(), uint64(s.open), uint64(s.Boot))) < chance {
-			s.heap(subject, count{amount: t.amount, admitted: t.admitted / chance, denied: t.denied / chance})
+			s.heap(subject, count{amount: t.amount, admitted: t.admitted / chance, denied: t.denied / chance, lag: t.lag / chance})
 		}
 	}
 	if s.isAnswered() {
@@ -238,7 +249,7 @@ func (s *Service) closedAt() int64 { return int64(s.Epochs.Open(s.open) / time.S
 
 func (s *Service) release(share float64) {
 	var due []row
-	news := s.gate.Ledger.release(share, s.isListed, func(subject Subject, quota, use float64) {
+	news := s.gate.Ledger.release(s.closedAt(), share, s.isListed, func(subject Subject, quota, use float64) {
 		due = append(due, row{subject, count{amount: quota, owed: use}})
 	})
 	for _, r := range due {
@@ -261,15 +272,18 @@ func (s *Service) flush(to link.Peer) {
 	for isFirst := true; isFirst || len(rows)+len(news) > 0; isFirst = false {
 		u.serial++
 		m := &report{serial: u.serial, epoch: s.open - 1, takeBy: (s.Now.Wall + takeWait).Milliseconds(), has: s.list.rank}
+		if m.isCurrent = s.isCurrent(); !m.isCurrent && s.down.sourceIn == s.open {
+			m.source = new(s.down.source)
+		}
 		m.rows, rows = rows[:min(len(rows), maxRows)], rows[min(len(rows), maxRows):]
 		m.news, news = news[:min(len(news), maxRows)], news[min(len(news), maxRows):]
 		if len(rows)+len(news) == 0 { // The root takes these for a sign that all has come.
-			m.versions = u.versions
+			m.versions, m.late = u.versions, u.late
 		}
 		const within = takeWait + ackWait
 		u.deliveries = append(u.deliveries, delivery{s.deliver(to, m.encode(), within), m, s.Now.Mono + within})
 	}
-	u.pile, u.versions, u.news = map[Subject]*count{}, nil, nil
+	u.pile, u.versions, u.news, u.late = map[Subject]*count{}, nil, nil, 0
 }
 
 // stepDeliveries takes back the reports that were not taken in time.
@@ -289,9 +303,10 @@ func (s *Service) stepDeliveries() time.Duration {
 	return next
 }
 
-// takeBack keeps a report's counts for the next round. Its news is found again when ledgers are compared.
+// takeBack keeps a report's counts and news for the next round. The news may withdraw a holding whose use is among the counts.
 func (s *Service) takeBack(d delivery) {
 	d.Cancel()
+	s.gate.Ledger.markNews(d.news)
 	for _, r := range d.rows {
 		s.heap(r.Subject, r.aged())
 	}
@@ -320,9 +335,19 @@ func (s *Service) takeReport(from link.Sender, r *wire.Reader) error {
 		return link.ErrLimit
 	}
 	s.advance(m.epoch)
+	s.hearFrom(m.isEarlier)
 	u.receipts[id], u.calledIn = s.open, s.open
-	if m.epoch == s.open-1 {
-		u.versions = u.versions.plus(m.versions...)
+	age := count.aged
+	switch m.epoch {
+	case s.open - 2:
+		age, u.late = count.delayed, u.late+m.versions.nodes()
+	case s.open - 1:
+		u.versions, u.late = u.versions.plus(m.versions...), u.late+m.late
+		if m.isCurrent {
+			s.noteSource(from.Peer)
+		} else if m.source != nil {
+			s.noteSource(*m.source)
+		}
 		s.adopt(from.Peer, m.has)
 		if s.isAnswered() {
 			u.slowest = s.Now.Mono - s.sideAt
@@ -331,7 +356,7 @@ func (s *Service) takeReport(from link.Sender, r *wire.Reader) error {
 	_, hasParent := s.upstream()
 	for _, row := range m.rows {
 		if m.epoch != s.open-1 {
-			row.count = row.aged()
+			row.count = age(row.count)
 		}
 		if row.owed > 0 && (!hasParent || !s.isAnswered()) { // It may stay here for a while.
 			s.gate.Ledger.hold(row.Subject, row.amount, row.owed)
@@ -363,16 +388,24 @@ func (s *Service) stepRoot() time.Duration {
 		return clock.Never
 	}
 	reports, wait := u.versions.nodes(), max(s.part(rootWait), min(max(leastRootWait, u.wasSlowest+s.part(rootWait)/3), s.part(lastWait)))
-	heard := s.list.heardOf(reports, side)
 	switch {
-	case s.down.isBehind || heard < nearlyAll:
+	case s.down.isBehind || s.list.heardOf(reports, side) < nearlyAll:
 		wait = max(wait, s.part(lastWait))
 	case !side.Partial && reports >= side.Counted:
 		wait = 0
 	}
+	if side.Partial && u.wasWholeAfter > 0 { // The missing nodes may only be slow, and the whole answer may have another root.
+		wait = max(wait, min(u.wasWholeAfter+s.part(rootWait), s.part(wholeWait)))
+	}
 	if s.Now.Mono < s.sideAt+wait {
 		return s.sideAt + wait
 	}
+	// The last round's late reports stand in for as many that are missing now. Their nodes are within reach, whatever the answer says.
+	standIns := min(u.late, max(side.Expected-reports, 0))
+	if reports += standIns; standIns > 0 && s.list.heardOf(reports, Side{Counted: side.Expected}) >= nearlyAll {
+		side.Counted, side.Partial = side.Expected, false
+	}
+	heard := s.list.heardOf(reports, side)
 	// Most reports have gone to another root, or are still on their way. A list from the rest would be a guess, so a recent one stands.
 	if heard < 0.5 && side.Epoch-s.list.epoch < listedEpochs {
 		return clock.Never
@@ -381,7 +414,7 @@ func (s *Service) stepRoot() time.Duration {
 	ledger := &s.gate.Ledger
 	ledger.expire(s.closedAt())
 	for subject, c := range u.pile {
-		if subject.isQuota() {
+		if c.standIn(float64(standIns) / float64(max(u.late, 1))); subject.isQuota() {
 			ledger.noteAdmitted(subject, c.amount, c.admitted)
 		}
 	}
@@ -391,10 +424,11 @@ func (s *Service) stepRoot() time.Duration {
 	// Nor does one that may have been cut off or paused since the answer.
 	isCurrent := s.list.hasMajority && s.down.isInStep && !s.down.isBehind
 	mayBook := side.Majority && isCurrent && heard > 0.5 && s.Now.Mono < s.sideAt+s.part(lateRoot)
-	changes, omitted := ledger.publish(mayBook, func(subject Subject) bool { return next.find(subject) != nil })
+	changes, omitted := ledger.publish(s.closedAt(), mayBook, func(subject Subject) bool { return next.find(subject) != nil })
 	next.changes, next.omitted, next.versions = changes, next.omitted+omitted, u.versions
+	_, next.holdingsSum = ledger.checksum()
 	next.encoded = next.encode()
-	u.pile, u.versions, u.isReleased = map[Subject]*count{}, nil, false
+	u.pile, u.versions, u.late, u.isReleased = map[Subject]*count{}, nil, 0, false
 	s.enforce(next, !s.isFetching())
 	s.callReplicas()
 	return clock.Never

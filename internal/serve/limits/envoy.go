@@ -226,7 +226,9 @@ func (s *Service) decideCall(r *http.Request) ([]limit.Decision, error) {
 	// Envoy's call after a reply has only descriptors with costs of their own.
 	if !slices.ContainsFunc(descriptors, func(d descriptor) bool { return !d.hasOwnCost }) {
 		for i, q := range questions {
-			questions[i].IsServed = q.Cost > 0 && s.envoy.unpaid.take(now.Mono, q)
+			if q.Cost > 0 {
+				questions[i] = s.envoy.unpaid.take(now.Mono, q)
+			}
 		}
 	}
 	decided := make([]limit.Decision, len(questions))
@@ -236,7 +238,7 @@ func (s *Service) decideCall(r *http.Request) ([]limit.Decision, error) {
 	hasPassed := !slices.ContainsFunc(decided, func(d limit.Decision) bool { return d.Verdict != limit.Allowed })
 	for i, q := range questions {
 		if hasPassed && q.Cost == 0 {
-			s.envoy.unpaid.add(now.Mono, q)
+			s.envoy.unpaid.add(now.Mono, q, decided[i].Pass)
 		}
 		if verdict := decided[i].Verdict; decided[i].Record && q.Cost > 0 {
 			if q.IsServed {

@@ -30,7 +30,11 @@ func addLimits(p *page, all api.Limits) {
 	used := p.gauge("peerstat_limit_quota_used_ratio", "The share of its quota that a key has used, for the keys that have used most.")
 	each(func(l api.Limit, name labels) {
 		for _, k := range l.Quotas {
-			used.add(k.Used/max(k.Quota, 1), name, label("key", k.Key))
+			share := 1.0
+			if k.Quota > 0 {
+				share = k.Used / k.Quota
+			}
+			used.add(share, name, label("key", k.Key))
 		}
 	})
 }

@@ -34,7 +34,8 @@ export class Limits {
     if (!this.#wanted) return;
     const limits = reply?.limits ?? [];
     const rates = limits.flatMap((l) => l.rates.map((k) => ({ l, k }))).toSorted((a, b) => a.k.pass - b.k.pass);
-    const quotas = limits.flatMap((l) => l.quotas.map((k) => ({ l, k }))).toSorted((a, b) => b.k.used / b.k.quota - a.k.used / a.k.quota);
+    const usedShare = (k) => (k.quota > 0 ? k.used / k.quota : 1);
+    const quotas = limits.flatMap((l) => l.quotas.map((k) => ({ l, k }))).toSorted((a, b) => usedShare(b.k) - usedShare(a.k));
     const others = reply?.versions.filter((v) => v.version !== reply.version) ?? [];
     const total = (field) => limits.reduce((sum, l) => sum + (l[field] ?? 0), 0);
     const unlisted = total("more") + Math.max(rates.length - MOST_KEYS, 0) + Math.max(quotas.length - MOST_KEYS, 0);

@@ -1,0 +1,13 @@
+# New agents that asked only each other
+
+**How it showed.** `limit.TestAgentsThatAreMostlyNewAdmitNoSpentKey` failed in 2 of 35 runs. An agent gave up after 20 s with 628 of 20,000 accounts, while eight others had them all.
+
+**The cause.** It asked its few contacts, which were all new, and they referred it to the root, which was new too. The nodes with the ledger reported to that root, but nothing in a report said so.
+
+**The fix.** A report says whether its sender has the current ledger, or names a node below it that has. So the root knows of such a source within a round, and referrals name it. Each word of a source renews the wait. Referrals were limited to 64 in all, and now to 64 an epoch.
+
+**What failed.** A test with one old node among 45 and a small ledger passes without the fix, since that ledger spreads within a second.
+
+**What is left.** A new agent that hears of neither a list nor a source in its first 3 s decides by what it has.
+
+**Test.** `limit.TestANewAgentWaitsForAsLongAsItHearsOfASource`.
