@@ -8,6 +8,13 @@ import (
 	"peerstat/internal/protocol/engine"
 )
 
+// arrivals is how quickly this epoch's parts have come. Waits stretch with the worst delay of the last two epochs,
+// which was often a moment's burst. Once most parts are in, their time says more about how long the rest may take.
+type arrivals struct {
+	// mostAt is when three quarters of the awaited nodes were in, and nearlyAllAt when a root had nearly all of the fleet.
+	mostAt, nearlyAllAt time.Duration
+}
+
 // expectChildren ties the node to its children and mates of the last epoch.
 func (r *round) expectChildren() {
 	before := r.before()
@@ -30,12 +37,15 @@ func (r *round) expectChildren() {
 	}
 }
 
+// sendBy returns when a node's parts must set out, to be in before the last call.
+func (r *round) sendBy() time.Duration { return r.Close + (r.lastCall()-r.Close)*3/4 }
+
 // childrenAreIn reports whether the node has nobody left to wait for.
 func (r *round) childrenAreIn() bool {
 	// However stretched the waits are, the node's parts must leave before the last call.
 	// One that has only just started has its usual wait, which is short unless it is late itself.
 	bounded := (r.begunAt <= r.Close || r.link().Lateness() > patience) && !r.tree.mayBeNarrow()
-	if bounded && r.alarm.reached(r.Close+(r.lastCall()-r.Close)*3/4) {
+	if bounded && r.alarm.reached(r.sendBy()) {
 		return true
 	}
 	// A node whose own summary does not come still carries the others.
@@ -51,7 +61,32 @@ func (r *round) childrenAreIn() bool {
 	if r.reshaped() {
 		return (r.ladder.isLeaf() || r.alarm.reached(r.start()+patience)) && !r.gathering()
 	}
+	// After a whole epoch the rest are likelier to be slow than dead, and worth their full wait.
+	if r.arrivals.mostAt == 0 && before != nil && !before.whole() && r.mostHaveOffered() {
+		r.arrivals.mostAt = r.now()
+	}
 	return !slices.ContainsFunc(r.ties, r.waitsFor) && !r.gathering()
+}
+
+// mostHaveOffered reports whether the awaited children that have offered carried three quarters of their nodes in the last epoch.
+func (r *round) mostHaveOffered() bool {
+	offered, all := 0, 0
+	for _, t := range r.ties {
+		if t.awaited {
+			all += nodesIn(t.usual)
+			offered += min(len(t.offered), 1) * nodesIn(t.usual)
+		}
+	}
+	return all > fewChildren && 4*offered >= 3*all
+}
+
+// waitForRest is wait, from the round's start. Once most of a small headline is in, it stretches to at most half as long again as that took.
+func (r *round) waitForRest(d time.Duration, queues int) time.Duration {
+	stretched := r.wait(d, queues)
+	if r.arrivals.mostAt == 0 || r.lane != engine.Headline || r.tree.large {
+		return stretched
+	}
+	return min(stretched, max(d, (r.arrivals.mostAt-r.start())*3/2))
 }
 
 // waitsFor reports whether a child's offer may still come, and no other child has brought the same nodes.
@@ -71,7 +106,7 @@ func (r *round) waitsFor(t *tie) bool {
 		}
 		height = min(height, max(l.height()-1, 0))
 	}
-	due := r.start() + max(t.heard.lag, 0) + r.wait(patience+time.Duration(height)*perLevel, 3+height)
+	due := r.start() + max(t.heard.lag, 0) + r.waitForRest(patience+time.Duration(height)*perLevel, 3+height)
 	// Two gateways bring the same regions at about the same time. The second adds only its own part, which is worth a few tries.
 	if len(t.usual) > 1 && mostOf(r.bag.common(t.usual), nodesIn(t.usual)) {
 		t.coveredAt = cmp.Or(t.coveredAt, r.now())
