@@ -118,7 +118,7 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	var amended int64
 	var cutting body.Cutting
 	regions, names, open := map[uint32][]*summary.Window{}, map[uint32]string{}, ask.rising
-	isUnheard, sumIsShort := !open, false
+	isUnheard, sumIsShort, dropped, lacksShards := !open, false, false, false
 	for _, c := range pieces {
 		s, err := c.sheet(ask)
 		if err != nil {
@@ -139,7 +139,8 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 		if amended += s.proof.Amended; s.fleet.Owed+int64(s.fleet.Lapses) > 0 || s.proof.Lacks > 0 && c.Last < known.unsettled { // Otherwise its rows are only on their way.
 			debts = debts.Union(s.fleet.Debts)
 		}
-		sumIsShort = sumIsShort || s.sumIsShort
+		sumIsShort, dropped = sumIsShort || s.sumIsShort, dropped || s.dropped || c.live.Dropped
+		lacksShards = lacksShards || !ask.rising && !s.proof.Matched && (s.proof.Lacks > 0 || s.sumIsShort)
 		f.lostEpochs, f.lostRows = f.lostEpochs || c.live.lostEpochs, f.lostRows || s.proof.Lost > 0
 		fleets, open = append(fleets, s.fleet), open || c.open || c.settled && !s.isClosed(known, 0) || !c.settled && s.fleet.Owed > 0
 		isUnheard = isUnheard && c.settled && !c.open && s.fleet.Unheard == s.fleet.Epochs && s.isClosed(known, s.fleet.Epochs)
@@ -154,12 +155,18 @@ func figuresOver(ask WindowAsk, pieces []piece, known surroundings) (f Figures, 
 	}
 	fleet, err := summary.JoinWindows(ask.First, ask.Last, fleets...)
 	if err != nil || !fleet.CountsNodes() && len(fleet.Lowest()) == 0 {
+		if err == nil && (dropped || lacksShards) {
+			err = ErrDropped
+		}
 		return f, cmp.Or(err, ErrNoEpoch)
 	}
 	f.Summaries, f.Window = fleet.Summaries(ident.Fleet), Window{
 		FirstEpoch: fleet.First, Epochs: fleet.Epochs, MissingEpochs: fleet.Missing, Partial: fleet.Partial+fleet.Missing > 0,
 		Counted: fleet.Counted, Expected: fleet.Expected, MostExpected: fleet.MostExpected, Lowest: fleet.Lowest(),
 		Owed: fleet.Owed, lapses: fleet.Lapses > 0, Open: open, isUnheard: open && isUnheard && debts == nil, WrittenOff: fleet.WrittenOff, Amended: amended,
+	}
+	if f.Dropped = dropped; dropped {
+		f.Open, f.Partial, f.isUnheard = true, true, false
 	}
 	f.CountersOnly = cutting == body.CountersOnly
 	f.SeriesShardsDiffer = slices.ContainsFunc(pieces, func(c piece) bool { return c.live.SeriesShardsDiffer })

@@ -30,8 +30,8 @@ type sheet struct {
 	names   map[uint32]string
 	// proof is that of the rows, if the figures come from those.
 	proof body.Proof
-	// oneSided is as in settle.Row.
-	oneSided bool
+	// oneSided and dropped are as in settle.Row.
+	oneSided, dropped bool
 	// regionsLack is set if the regions' rows have less than the fleet's.
 	regionsLack bool
 	// sumIsShort is set if the fleet's figures are the regions', and those have less of some metric.
@@ -141,7 +141,7 @@ func (c piece) settledSheet(ask WindowAsk) (s sheet, err error) {
 		s.cutting = max(s.cutting, into[row.MetricShard].Cutting())
 	}
 	wanted := summary.MetricShardsOf(ask.Metrics)
-	s = sheet{cutting: s.cutting, regions: map[uint32]*summary.Window{}, names: map[uint32]string{}, oneSided: settle.AnyOneSided(c.rows)}
+	s = sheet{cutting: s.cutting, regions: map[uint32]*summary.Window{}, names: map[uint32]string{}, oneSided: settle.AnyOneSided(c.rows), dropped: settle.AnyDropped(c.rows)}
 	if s.fleet, s.proof = fleet.Window(c.First, c.Last, wanted); !ask.rising { // Until then live answers stand in for rows as a matter of course.
 		s.fleet.Owed = max(s.fleet.Owed, s.proof.Lacks)
 	}

@@ -19,8 +19,8 @@ func (p *Reader) ReadSteps(ask WindowAsk, from, to, step int64, done func(steps 
 			done(nil, false, err)
 			return
 		}
-		dropped := slices.ContainsFunc(rows, settle.Row.IsDropped)
-		rows = slices.DeleteFunc(rows, settle.Row.IsDropped)
+		dropped := slices.ContainsFunc(rows, settle.Row.IsAbsent)
+		rows = slices.DeleteFunc(rows, settle.Row.IsAbsent)
 		steps, known, names := map[int64]piece{}, map[int64]surroundings{}, p.namesFor(ask)
 		for _, row := range rows {
 			c, minute := steps[row.Start], row.Start/60
@@ -71,8 +71,7 @@ func stepsOver(ask WindowAsk, steps map[int64]piece, known map[int64]surrounding
 		case err == nil:
 			all = append(all, f)
 		case errors.Is(err, ErrNoEpoch):
-			s, _ := steps[start].sheet(ask) // It has just been made without an error.
-			lost = lost || !ask.rising && s.proof.Lacks > 0 && !s.proof.Matched
+			lost = lost || errors.Is(err, ErrDropped)
 		default:
 			return nil, false, err
 		}

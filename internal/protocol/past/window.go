@@ -21,6 +21,9 @@ import (
 // ErrNoEpoch is the result of a window of which nothing is known.
 var ErrNoEpoch = errors.New("no epoch of it has an answer or a settled figure")
 
+// ErrDropped is ErrNoEpoch for a window that is known to have had figures.
+var ErrDropped = fmt.Errorf("%w, since they were dropped to stay under --max-history, or have yet to arrive", ErrNoEpoch)
+
 // WindowAsk says which window to read.
 type WindowAsk struct {
 	recall.Span
@@ -67,6 +70,8 @@ type Window struct {
 	CountersOnly bool
 	// Open is set while a later read may have more.
 	Open bool
+	// Dropped is set if some of its time was dropped for room. It is then open and partial, however old it is.
+	Dropped bool
 	// isUnheard is set if it is open only since no node has said anything of any of its epochs.
 	isUnheard bool
 	// lapses is set if a node aged out in it, and still owes.
@@ -205,6 +210,7 @@ func (p *Reader) survey(ask WindowAsk, from, to int64, done func(Figures, error)
 	}
 	p.Settled(settle.Query{Shard: settle.TopShard(0), From: 60 * known, To: 60 * to, Step: 60, Metrics: noMetric}, func(rows []settle.Row, err error) {
 		minutes := map[int64]*body.Body{}
+		rows = slices.DeleteFunc(slices.Clone(rows), settle.Row.IsAbsent)
 		for i := 0; i < len(rows) && err == nil; i++ {
 			in := p.spanOf(rows[i].Start/60, rows[i].Start/60+1)
 			minutes[rows[i].Start/60], err = body.Read(rows[i], in.First, in.Last)

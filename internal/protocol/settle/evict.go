@@ -92,7 +92,7 @@ func (s *Service) closedDays() int64 {
 	return Period{Start: int64((s.agedTo() - LateFor) / time.Second)}.In(Day).Start
 }
 
-// evictions returns them in the order in which they are tried.
+// evictions returns them in the order in which they are tried. The tree's rows stay until they have had the time to reach the readers'.
 func (s *Service) evictions() []eviction {
 	ago := func(age time.Duration) Period { return Period{Start: int64((s.Now.Wall - age) / time.Second)} }
 	minutes, now, settled := []class{liveEpochs, treeMinutes, readMinutes}, ago(0).Start, ago(freshFor)
@@ -103,10 +103,10 @@ func (s *Service) evictions() []eviction {
 		{classes: minutes, until: settled.In(Hour).Start, pool: minutePool},
 		{classes: []class{liveEpochs}, until: settled.Start, pool: minutePool},
 		{classes: []class{treeMinutes}, until: settled.Start, pool: minutePool, loses: true},
-		{classes: minutePool.classes, until: now, pool: minutePool, loses: true},
-		{classes: treePool.classes, until: now, pool: treePool, loses: true},
+		{classes: []class{liveEpochs, readMinutes, finalAnswers}, until: now, pool: minutePool, loses: true},
+		{classes: treePool.classes, until: settled.Start, pool: treePool, loses: true},
 		{classes: []class{monthEnds}, until: closedDays, pool: historyPool, loses: true},
-		{classes: []class{treeHours, readHours, readDays, monthEnds}, until: now, pool: historyPool, loses: true},
+		{classes: []class{treeHours, readHours, readDays, monthEnds}, until: settled.Start, pool: historyPool, loses: true},
 	}
 }
 
@@ -325,10 +325,10 @@ func (s *Service) evict(ev eviction, floor int64, used *usage) bool {
 	for _, c := range ev.classes {
 		s.room.floors[c] = max(s.room.floors[c], floor)
 	}
-	if ev.loses {
-		s.noteDropped(ev, floor)
-	}
 	goes := func(e *entry) bool { return s.isSpare(ev, e) && s.evictedWith(e.Key) == floor }
+	if ev.loses {
+		s.markEvicted(goes)
+	}
 	for _, sh := range s.shards {
 		if !slices.ContainsFunc(sh.rows, func(e entry) bool { return goes(&e) }) {
 			continue

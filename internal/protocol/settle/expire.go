@@ -164,6 +164,7 @@ func (s *Service) expire() {
 	s.shed()
 	s.noteKeeping()
 	s.makeRoom()
+	s.markWholes()
 	s.shards = slices.DeleteFunc(slices.Clone(s.shards), func(sh *shard) bool {
 		for _, t := range sh.ties {
 			t.cut = len(sh.rows) == 0

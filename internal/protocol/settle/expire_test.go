@@ -68,7 +68,7 @@ func (n *testNode) mayBeFinal(from, to int64) bool {
 	if err != nil || len(rows) == 0 {
 		n.fleet.t.Fatalf("it reads %v (%v)", rows, err)
 	}
-	return !AnyOneSided(rows)
+	return !AnyOneSided(rows) && !AnyDropped(rows)
 }
 
 func TestADayWhoseFirstHoursWereDroppedIsNotFinal(t *testing.T) {

@@ -408,7 +408,7 @@ func (n *testNode) window(from, to int64) []uint32 {
 		}
 		all = append(all, rows...)
 	}
-	return decodeWrites(all...)
+	return decodeWrites(slices.DeleteFunc(all, Row.IsAbsent)...)
 }
 
 // expect fails unless a node reads each write once. Those that may be lost are excused.

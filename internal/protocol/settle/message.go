@@ -36,6 +36,7 @@ const (
 	packed                  // all that follows the flags is compressed
 	oneSided                // its sums may be of one side of a cut
 	orphans                 // a holder of the shard has stopped
+	hasMarks                // it ends with marks of dropped rows
 )
 
 // request gives a replica rows, offers it others, and may check that it has all the rest.
@@ -53,6 +54,8 @@ type request struct {
 	// oneSidedFor is in whole seconds, and goes with the flag oneSided.
 	oneSidedFor time.Duration
 	check       check
+	// marks are those of dropped.go.
+	marks []Row
 }
 
 // check is a digest of the keys and weights of some of a shard's rows.
@@ -183,6 +186,9 @@ func readBare(r *wire.Reader, source Source) Row {
 // append writes a request of some process's.
 func (q *request) append(b []byte, from Source) []byte {
 	flagsAt := len(b)
+	if q.marks != nil {
+		q.flags |= hasMarks
+	}
 	b = binary.AppendUvarint(b, q.flags)
 	restAt := len(b)
 	if len(q.rows) == 1 && len(q.offers) == 0 && q.rows[0].Weight < 1<<63 {
@@ -200,9 +206,12 @@ func (q *request) append(b []byte, from Source) []byte {
 		for _, hash := range c.scope {
 			b = binary.BigEndian.AppendUint32(b, hash)
 		}
-		if b = appendDigest(b, c.digest); c.lag > 0 {
+		if b = appendDigest(b, c.digest); c.lag > 0 || q.marks != nil {
 			b = wire.AppendInt(b, c.lag)
 		}
+	}
+	if q.marks != nil {
+		b = appendRows(b, q.marks)
 	}
 	if rest := b[restAt:]; len(rest) <= smallRow || len(q.rows) > 1 && len(rest) <= maxPacked {
 		if block := wire.AppendBytes(nil, snappy.Encode(nil, rest)); len(block) < len(rest) {
@@ -245,6 +254,9 @@ func readRequest(r *wire.Reader, from Source) *request {
 		if r.Len() > 0 {
 			c.lag = r.Int(maxLag)
 		}
+	}
+	if q.flags&hasMarks != 0 {
+		q.marks = readMarks(r)
 	}
 	for _, row := range slices.Concat(q.rows, q.offers) {
 		if row.Shard() != q.shard || (row.Level >= Live) != (row.Span == Epoch) || row.Booked != 0 && (row.Level > Fleet || row.Span == Day) {

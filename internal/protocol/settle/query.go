@@ -62,6 +62,8 @@ type Query struct {
 	expiredTo int64
 	// The replica has evicted its minutes up to evictedTo. Those from recentFrom on are the last to go.
 	evictedTo, recentFrom int64
+	// marks are those of the replica's Dropped.
+	marks []Row
 	// leading and epochs are the Service's.
 	leading map[Key]time.Duration
 	epochs  clock.Epochs
@@ -228,7 +230,7 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 	q.youngFrom = max(int64((s.Now.Wall-recentFor-time.Hour)/time.Second), s.room.floors[readMinutes])
 	q.expiredTo, q.recentFrom = int64((s.Now.Wall-MinutesFor)/time.Second), int64((s.Now.Wall-recentFor)/time.Second)
 	q.evictedTo, q.leading, q.epochs = s.room.floors[readMinutes], maps.Clone(s.leading), s.Epochs
-	dropped := s.droppedOf(q)
+	q.marks = s.Store.Dropped().marks
 	var subtotals map[Key]subtotal
 	if q.Shard.Level == History {
 		subtotals = maps.Clone(s.subtotals.held)
@@ -238,12 +240,10 @@ func (s *Service) readLocal(q Query, store *loader, done func([]Row, error)) {
 	var err error
 	s.Offload(func() {
 		defer store.end()
-		if rows, missed, err = q.answer(index, subtotals, store, figures); err == nil {
-			rows, err = q.withDroppedStep(rows, dropped, figures)
-		}
+		rows, missed, err = q.answer(index, subtotals, store, figures)
 	}, func() {
 		s.missed(missed)
-		done(setOneSided(rows, isOneSided || dropped != nil), err)
+		done(setOneSided(rows, isOneSided), err)
 	})
 }
 
@@ -302,7 +302,8 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 			return nil, missed, ErrTooLarge
 		}
 	}
-	return result, missed, nil
+	result, err = q.withDropped(result, &shard{rows: index}, gaps, figures)
+	return result, missed, err
 }
 
 // stream returns the key that a row shares with those that are read together with it, whatever their bookings, in a period of some span.

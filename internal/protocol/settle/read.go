@@ -202,10 +202,7 @@ func fetchReply(head []byte, rows []Row, err error) []byte {
 	const mostPerRow = 48
 	if bytes := bytesOf(rows); err == nil && bytes <= link.MaxMessage {
 		body := append(make([]byte, 0, len(head)+bytes+mostPerRow*(1+len(rows))), head...)
-		if body = appendRows(append(body, 0), rows); AnyOneSided(rows) {
-			body = wire.AppendBool(body, true)
-		}
-		if len(body) <= link.MaxMessage {
+		if body = appendDoubts(appendRows(append(body, 0), rows), rows); len(body) <= link.MaxMessage {
 			return body
 		}
 	}

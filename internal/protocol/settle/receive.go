@@ -33,6 +33,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if q.shard.Level == Group || q.shard.Level == History {
 		s.followLag(q.check.lag)
 	}
+	s.noteDropped(Dropped{marks: q.marks})
 	// A new replica has only what the first has sent it. To check that, and send the open rows back, would double the cost of each new tie.
 	isNew := len(sh.rows)+len(sh.ties) == 0 && q.flags&(spareCopy|stops) == spareCopy && q.shard != AnswersShard
 	if isNew {

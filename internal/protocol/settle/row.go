@@ -206,8 +206,8 @@ type Row struct {
 	Weight uint64
 	// Body is the figures, which only Figures reads, after any list of members. It is never changed, and has at most MaxBody bytes.
 	Body []byte
-	// OneSided is set in a read's result that must not be called final: it may be of one side of a cut (sides.go), or lack rows that were dropped for room.
-	OneSided bool
+	// OneSided is set in a read's result that may be of one side of a cut (sides.go), and Dropped in one that lacks rows which were dropped for room (dropped.go).
+	OneSided, Dropped bool
 	// Cut is set in an hour that is given to Over or BestOver, if only the counters of some of its quarters are wanted.
 	Cut Cut
 }

@@ -320,7 +320,7 @@ func (s *Service) fetchFrom(w *search, from *candidate, done func([]Row, error))
 		case failure != "":
 			done(nil, errors.New(failure))
 		default:
-			done(setOneSided(rows, r.Len() > 0 && r.Bool()), nil)
+			done(readDoubts(r.Reader, rows), nil)
 		}
 	})
 }

@@ -249,6 +249,9 @@ func (s *Service) summed(m *sum) {
 	}
 	for _, row := range m.made {
 		if row.Level != Process && !s.hasRoomFor(row.Key) {
+			if s.isBelow(s.room.floors, row.Key) {
+				s.noteDropped(Dropped{marks: s.appendMarkAbove(nil, row)})
+			}
 			continue
 		}
 		s.sides.inherit(row.Key, m.parts)

@@ -31,6 +31,8 @@ type tie struct {
 	tried bool
 	// agreed is set if the last check found no difference.
 	agreed bool
+	// hasMarks is set while the peer has all the node's marks of dropped rows.
+	hasMarks bool
 	// covered has the pairs of digests, of buckets that differ, with which the peer wanted nothing.
 	covered map[int]uint64
 	// patientUntil is until when old rows wait, since the peer stands in for a replica that may only be restarting.
@@ -50,7 +52,7 @@ type tie struct {
 
 // reset forgets which rows a replica has. The rows after the cutoff are due to it again, and the next check compares the rest.
 func (sh *shard) reset(t *tie, cutoff int64) {
-	t.checked, t.covered = false, nil
+	t.checked, t.covered, t.hasMarks = false, nil, false
 	for i := range sh.rows {
 		e := &sh.rows[i]
 		e.unsent, e.unsure = e.unsent&^t.bit, e.unsure&^t.bit
@@ -124,7 +126,7 @@ func (s *Service) awaitsMinutes(sh *shard, t *tie, e *entry, blind bool) bool {
 // plan returns the next request for a tie, without the rows' bodies, or nil if there is nothing to say.
 // It has at most room rows and offers, and the newest go first.
 func (s *Service) plan(sh *shard, t *tie, room int) *request {
-	q := &request{shard: sh.name, named: hashPeers(t.named), check: check{to: s.compared(sh.name)}}
+	q := &request{shard: sh.name, named: hashPeers(t.named), marks: s.marksFor(sh, t), check: check{to: s.compared(sh.name)}}
 	c, newest := &q.check, int64(0)
 	c.from = c.to
 	for run := range sh.runs {
@@ -137,7 +139,7 @@ func (s *Service) plan(sh *shard, t *tie, room int) *request {
 	idle := len(q.rows)+len(q.offers) == 0
 	if !t.checked || !left && len(q.offers) == 0 && s.Now.Mono >= t.checkedAt+gapAfterCheck(sh.name.Level, idle, c.to-newest) {
 		s.addCheck(sh, t, q)
-	} else if idle {
+	} else if idle && q.marks == nil {
 		return nil
 	}
 	return q
@@ -262,6 +264,10 @@ func (s *Service) answered(sh *shard, t *tie, q *request, r *reply) {
 	if a.flags&unsaved != 0 && s.seeksAnotherDisk(sh, t) {
 		return
 	}
+	if q.marks != nil {
+		t.hasMarks = sameMarks(q.marks, s.Store.Dropped().marks)
+	}
+	s.markRefused(sh, q, a)
 	if t.checked && r.boot != t.boot { // What an earlier process took may have been in its memory alone.
 		sh.reset(t, s.compared(sh.name))
 	}

@@ -103,6 +103,9 @@ func build(ctx context.Context, r reading, q query.Query) (api.Answer, int, erro
 	if out.Warnings = b.doubts.warnings(q.Match.Labels()); r.caveat != "" {
 		out.Warnings = append(out.Warnings, r.caveat)
 	}
+	if r.Window != nil && r.Window.Dropped {
+		out.Warnings = append(out.Warnings, partlyDropped)
+	}
 	b.named = nil // a node or a region may well lack a label that the fleet has
 	if r.own != nil {
 		own := series.Figures{Summaries: []*summary.Summary{r.own}, Selected: figures.Selected}

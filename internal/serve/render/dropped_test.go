@@ -3,11 +3,14 @@ package render
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"peerstat/api"
 	"peerstat/internal/agent"
 	"peerstat/internal/figures/query"
+	"peerstat/internal/protocol/past"
 	"peerstat/internal/testtool"
 )
 
@@ -18,10 +21,13 @@ type droppedPast struct {
 }
 
 func (d droppedPast) Read(ctx context.Context, ask agent.Ask) (agent.Result, error) {
-	if ask.Step > 0 && ask.End <= d.until {
+	switch {
+	case ask.End == 0 || ask.End > d.until:
+		return d.steadyPast.Read(ctx, ask)
+	case ask.Step > 0:
 		return agent.Result{StepsMissing: true}, nil
 	}
-	return d.steadyPast.Read(ctx, ask)
+	return agent.Result{}, past.ErrDropped
 }
 
 func TestAHistoryGivesTheStepsThatAreLeftAndThenSaysThatSomeWereDropped(t *testing.T) {
@@ -33,4 +39,24 @@ func TestAHistoryGivesTheStepsThatAreLeftAndThenSaysThatSomeWereDropped(t *testi
 	if err = v.ReadSteps(t.Context(), q, func(Page) error { steps++; return nil }); steps != 11-firstBatch || !errors.Is(err, errStepsMissing) {
 		t.Errorf("it has %d steps, and ends with %v", steps, err)
 	}
+}
+
+func TestAHistoryByDaysSaysThatSomeWereDropped(t *testing.T) {
+	const day = 24 * time.Hour
+	v := NewView(droppedPast{steadyPast{t: t, now: 100*day + 10*time.Hour}, 98 * day})
+	q, err := query.Parse("start=1970-04-08T00:00:00Z&end=1970-04-11T00:00:00Z&step=1d", "start", "end", "step")
+	testtool.Must(t, err)
+	steps := 0
+	if err = v.ReadSteps(t.Context(), q, func(Page) error { steps++; return nil }); steps != 2 || !errors.Is(err, errStepsMissing) {
+		t.Errorf("it has %d steps, and ends with %v", steps, err)
+	}
+}
+
+func TestAWindowWithDroppedTimeWarnsAndIsNotSafe(t *testing.T) {
+	r := scaledIn(t, 3, 0)
+	r.Window.Dropped, r.Window.Partial = true, true
+	if a, _, err := build(t.Context(), r, query.Query{}); err != nil || a.Status != api.Partial || !slices.Contains(a.Warnings, partlyDropped) {
+		t.Errorf("it is %s, and warns of %q (%v)", a.Status, a.Warnings, err)
+	}
+	wantSafeIn(t, r, partlyDropped)
 }

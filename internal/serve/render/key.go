@@ -34,7 +34,7 @@ type windowKey struct {
 	first, owed, amended                                         int64
 	unsettled, waiting, backfilled                               string
 	epochs, missing, counted, expected, mostExpected, writtenOff int
-	partial, countersOnly                                        bool
+	partial, countersOnly, dropped                               bool
 }
 
 type link struct {
@@ -53,7 +53,7 @@ func keyOf(r reading, q query.Query) key {
 		if w.Debts != nil {
 			waiting = fmt.Sprintf("%d %q", w.Debts.Count(), w.WaitingFor)
 		}
-		k.window = windowKey{w.FirstEpoch, w.Owed, w.Amended, w.Unsettled, waiting, backfilled, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.WrittenOff, w.Partial, w.CountersOnly}
+		k.window = windowKey{w.FirstEpoch, w.Owed, w.Amended, w.Unsettled, waiting, backfilled, w.Epochs, w.MissingEpochs, w.Counted, w.Expected, w.MostExpected, w.WrittenOff, w.Partial, w.CountersOnly, w.Dropped}
 	} else {
 		summaries = summaries[1:] // the digest stands for the headline
 	}

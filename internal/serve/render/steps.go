@@ -43,6 +43,7 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 		before, after = nil, nil
 	}
 	earlier := backfills{}
+	var missing error
 	readOne := func(step *query.Query, change func(*reading)) error {
 		if step == nil {
 			return nil
@@ -51,6 +52,9 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 			earlier.carry(r)
 			change(r)
 		})
+		if errors.Is(err, past.ErrDropped) {
+			missing = &UnavailableError{v.agent.Latest(), errStepsMissing}
+		}
 		if errors.Is(err, past.ErrNoEpoch) {
 			return nil
 		}
@@ -75,7 +79,8 @@ func (v *View) ReadSteps(ctx context.Context, q query.Query, each func(Page) err
 	if err != nil && !errors.Is(err, errStepsMissing) {
 		return err
 	}
-	return cmp.Or(readOne(after, shorten), err)
+	last := readOne(after, shorten)
+	return cmp.Or(last, err, missing)
 }
 
 func (v *View) readEvenSteps(ctx context.Context, q query.Query, now time.Duration, earlier backfills, each func(Page) error) error {

@@ -22,6 +22,9 @@ import (
 // fromNoNode is why figures that count no node are not given. Their zeros would pass for readings.
 const fromNoNode = "the labelled metrics of that epoch were collected from no node"
 
+// partlyDropped is why a window is neither final nor safe.
+const partlyDropped = "some of the window's time was dropped to stay under --max-history"
+
 // A Verdict says how far some figures are the whole of what a query asks for.
 type Verdict struct {
 	// Counts is the answer without its metrics, as a query that demands nothing gets it.
@@ -42,6 +45,8 @@ type Verdict struct {
 	ofFleet expectation
 	// unplaced is how many expected nodes are in no listed region, and may be in one that the query selects.
 	unplaced int
+	// dropped is as in past.Window.
+	dropped bool
 }
 
 // Judge returns the verdict on which an answer to q rests. If q is by region, its counts are the fleet's whichever regions q selects.
@@ -58,7 +63,7 @@ func judge(r agent.Result, q query.Query, narrows bool) Verdict {
 	if r.Window != nil {
 		addWindow(&v.Counts, r)
 		setRegions(&v.Counts, r.Window.Regions, r.Window.Others, q.RegionCounts)
-		v.of = expectation{max(r.Window.Expected, r.Window.MostExpected), r.Window.Lowest}
+		v.of, v.dropped = expectation{max(r.Window.Expected, r.Window.MostExpected), r.Window.Lowest}, r.Window.Dropped
 	}
 	v.fleet, v.ofFleet = v.figures, v.of
 	var why string
@@ -146,6 +151,8 @@ func (v *Verdict) shortRegion(fleet series.Figures) string {
 func (v *Verdict) hazard(q query.Query) string {
 	switch a := v.Counts; {
 	case !q.Safe:
+	case v.dropped:
+		return "the read is safe, and " + partlyDropped
 	case a.Window != nil && a.Window.MissingEpochs > 0:
 		return fmt.Sprintf("the read is safe, and the window lacks %d of its %d epochs", a.Window.MissingEpochs, a.Window.Epochs)
 	case a.Status != api.Converged:
