@@ -112,11 +112,14 @@ func (s *Service) AwaitedUntil() (until time.Duration) {
 }
 
 // patience returns how long the reply to a request may wait for the disk.
-func (q *request) patience() time.Duration {
+func (q *request) patience() (wait time.Duration) {
 	if q.flags&stops != 0 {
-		return saveWithin
+		wait += saveWithin
 	}
-	return 0
+	if q.patch != nil {
+		wait += applyWithin
+	}
+	return wait
 }
 
 // prove notes what a reply shows of a row that its sender has. A peer that has yet to join is not relied on to stay.

@@ -168,6 +168,8 @@ type testNode struct {
 	service *Service
 	boot    uint32
 	minute  Row
+	// serveRows, if not nil, takes rows in the place of the service.
+	serveRows func(*Service, link.Sender, []byte)
 }
 
 func newFleet(t *testing.T, seed uint64, regions ...int) *fleet {
@@ -374,6 +376,10 @@ func (n *testNode) Transmit(to netip.AddrPort, payload []byte) {
 }
 
 func (n *testNode) Handle(from link.Sender, kind link.Kind, body []byte) error {
+	if kind == link.KindRows && n.serveRows != nil {
+		n.serveRows(n.service, from, body)
+		return nil
+	}
 	err := n.service.Handle(from, kind, body)
 	if err != nil {
 		n.fleet.t.Errorf("a %v message: %v", kind, err)

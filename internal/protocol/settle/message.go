@@ -51,6 +51,9 @@ type request struct {
 	needed int
 	// offers are rows without their bodies.
 	offers []Row
+	// patch, if not nil, goes in the place of the first row. isMisfit is set by a receiver that has failed to apply one.
+	patch    *patch
+	isMisfit bool
 	// oneSidedFor is in whole seconds, and goes with the flag oneSided.
 	oneSidedFor time.Duration
 	check       check
@@ -70,12 +73,14 @@ type check struct {
 
 // The flags of a response.
 const (
-	differs  = 1 << iota // the check has failed, and buckets follow
-	releases             // the sender is no replica, and all that are have the receiver's rows
-	renames              // the replicas are not those last named, and follow
-	unsaved              // the sender is stopping, and the receiver's disk has not taken the rows in time
-	prompt               // the receiver's store is Prompt
-	plain                // it has no floors and wants nothing, so those fields are left out
+	differs      = 1 << iota // the check has failed, and buckets follow
+	releases                 // the sender is no replica, and all that are have the receiver's rows
+	renames                  // the replicas are not those last named, and follow
+	unsaved                  // the sender is stopping, and the receiver's disk has not taken the rows in time
+	prompt                   // the receiver's store is Prompt
+	plain                    // it has no floors and wants nothing, so those fields are left out
+	takesPatches             // it applies a patch in the last offer
+	misfit                   // it has tried to, and lacks a base
 )
 
 // response is the reply to a request.
@@ -91,6 +96,8 @@ type response struct {
 	// buckets are the digests of the parts of the check.
 	buckets map[int]uint64
 }
+
+func (a *response) wants(offer int) bool { return a.wanted[offer/8]&(1<<(offer%8)) != 0 }
 
 func (s Source) hash() uint32 {
 	return uint32(ident.Mix(s.ID.Node, uint64(s.ID.Region)<<32|uint64(s.Boot), uint64(s.Level)))
@@ -191,11 +198,11 @@ func (q *request) append(b []byte, from Source) []byte {
 	}
 	b = binary.AppendUvarint(b, q.flags)
 	restAt := len(b)
-	if len(q.rows) == 1 && len(q.offers) == 0 && q.rows[0].Weight < 1<<63 {
+	if rows, offers := q.sent(); len(rows) == 1 && len(offers) == 0 && rows[0].Weight < 1<<63 {
 		b[flagsAt] |= bare
-		b = appendBare(b, q.rows[0], from)
+		b = appendBare(b, rows[0], from)
 	} else {
-		b = appendRows(appendRows(Source(q.shard).Append(b), q.rows), q.offers)
+		b = appendRows(appendRows(Source(q.shard).Append(b), rows), offers)
 	}
 	if q.flags&oneSided != 0 {
 		b = wire.AppendInt(b, int(q.oneSidedFor/time.Second))

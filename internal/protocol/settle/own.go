@@ -125,8 +125,20 @@ func (s *Service) stepCopying() time.Duration {
 	return next
 }
 
+// copiesByTies reports whether a strained node's ties carry the second copy of a process's row too. Spare copies are neither patches nor paced.
+func (s *Service) copiesByTies(key Key) bool {
+	return s.isLarge(key) && !s.Link.Narrow() && !s.yields()
+}
+
 // sendSpares gives a row to further peers. One that is no replica passes it on to those, as it would any row.
 func (s *Service) sendSpares(sh *shard, u *uncopied) {
+	isSilent := func(t *tie) bool {
+		return t.sending != nil && !t.sending.Acked() && !t.sending.Flowing() && s.Now.Mono >= t.sentAt+ownPatience/2
+	}
+	if s.isLarge(u.Key) && !slices.ContainsFunc(sh.ties, isSilent) { // Its ties have only not had their turn.
+		s.offer(sh)
+		return
+	}
 	isAwaited := func(p link.Peer) bool {
 		return slices.ContainsFunc(sh.ties, func(t *tie) bool { return t.Peer == p && t.busy })
 	}

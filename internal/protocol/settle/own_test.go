@@ -27,10 +27,10 @@ func TestVersionsOfALargeRowDoNotQueueUpInMemory(t *testing.T) {
 	f := newFleet(t, 19, 5)
 	f.epochs(8)
 	n, most := f.nodes[0], 0
-	row := Row{Key: n.minute.Key, Weight: n.minute.Weight, Body: make([]byte, size)}
+	row := Row{Key: n.minute.Key, Weight: n.minute.Weight}
 	for step := range 80 {
 		if step < 8 {
-			row.Weight++
+			row.Weight, row.Body = row.Weight+1, noise(byte(step), size)
 			n.service.Put(row)
 		}
 		f.run(100 * time.Millisecond)

@@ -47,11 +47,11 @@ func TestHostsThatStayBusyCatchUpOnceTheirAnswersAreTimely(t *testing.T) {
 	f.nodes[0].expect(nil)
 }
 
-// backlog gives a node some rows of 100 KB for a shard.
+// backlog gives a node some rows for a shard, of about the most bytes that are charged in full.
 func (n *testNode) backlog(of Source, rows int) {
 	for i := range int64(rows) {
 		key := Key{Source: of, Period: Period{Start: int64(testStart/time.Second) - 60*(i+1), Span: Minute}}
-		n.service.Put(Row{Key: key, Weight: 1, Body: make([]byte, 100<<10)})
+		n.service.Put(Row{Key: key, Weight: 1, Body: make([]byte, 60<<10)})
 	}
 }
 
@@ -67,7 +67,7 @@ func strainedPair(t *testing.T, timely bool) (f *fleet, from, to *testNode) {
 
 func TestAStrainedNodeYieldsOnceAnAnswerIsLate(t *testing.T) {
 	f, n, _ := strainedPair(t, true)
-	n.backlog(Source{ID: n.ID, Boot: 1}, 200)
+	n.backlog(Source{ID: n.ID, Boot: 1}, 340)
 	rate := func(timely bool) int {
 		f.strainedEpoch(0, timely)
 		f.strainedEpoch(0, timely)
@@ -115,7 +115,7 @@ func TestNoRowLeavesWhileAnOverloadIsNew(t *testing.T) {
 func TestABacklogOnLowShardsDoesNotShutOutAHighOne(t *testing.T) {
 	f, n, replica := strainedPair(t, false)
 	for cluster := range uint64(4) {
-		n.backlog(Source{ID: ident.ID{Region: n.ID.Region, Node: cluster << 60}, Boot: 1}, 20)
+		n.backlog(Source{ID: ident.ID{Region: n.ID.Region, Node: cluster << 60}, Boot: 1}, 34)
 	}
 	f.strainedFor(time.Minute, 0, false)
 	n.backlog(Source{Level: Fleet}, 1)
@@ -147,7 +147,7 @@ func TestADeadReplicaGetsFewRequests(t *testing.T) {
 // queuingPair returns a node that has just begun to send its peer 6 MB, which takes a second.
 func queuingPair(t *testing.T) (f *fleet, from, to *testNode) {
 	f, from, to = strainedPair(t, true)
-	from.service.Put(Row{Key: Key{Source: Source{ID: from.ID, Boot: 1}, Period: Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: make([]byte, 6<<20)})
+	from.service.Put(Row{Key: Key{Source: Source{ID: from.ID, Boot: 1}, Period: Period{Start: int64(testStart / time.Second), Span: Minute}}, Weight: 1, Body: noise(0, 6<<20)})
 	for !from.link.IsDelivering(link.KindRows) {
 		f.run(time.Millisecond)
 	}

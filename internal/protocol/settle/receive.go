@@ -20,6 +20,15 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if r.Err() != nil {
 		return
 	}
+	replyLater := func(to link.Peer, body []byte) {
+		s.Link.Deliver(to, link.KindKept, body, s.paceOf(body), s.Now.Mono+silence)
+	}
+	if !s.applyLater(q, func() { s.serveRequest(from, id, q, replyLater) }) {
+		s.serveRequest(from, id, q, s.replyNow)
+	}
+}
+
+func (s *Service) serveRequest(from link.Sender, id uint16, q *request, reply func(link.Peer, []byte)) {
 	sh, back := s.held(q.shard), &tie{}
 	if at := slices.IndexFunc(sh.ties, func(t *tie) bool { return t.ID == from.ID && (t.boot == from.Boot || t.boot == 0) }); at >= 0 { // It may be a clone.
 		back = sh.ties[at]
@@ -27,7 +36,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	passesOn := sh.passesOn() && len(q.rows) > 0
 	lag := s.Store.Lag()
 	if lag >= Behind { // A reply that declines says nothing of any row, so the sender goes elsewhere.
-		s.replyNow(from.Peer, s.replyHeadAs(id, false))
+		reply(from.Peer, s.replyHeadAs(id, false))
 		return
 	}
 	if q.shard.Level == Group || q.shard.Level == History {
@@ -60,9 +69,12 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	} else if passesOn && !s.Link.Strained() {
 		s.offer(sh)
 	}
-	a := &response{floors: s.room.floors, capacity: s.capacityBits(), wanted: make([]byte, (len(q.offers)+7)/8)}
+	a := &response{flags: takesPatches, floors: s.room.floors, capacity: s.capacityBits(), wanted: make([]byte, (len(q.offers)+7)/8)}
 	if lag == Prompt {
 		a.flags |= prompt
+	}
+	if q.isMisfit {
+		a.flags |= misfit
 	}
 	for i, offer := range q.offers {
 		if s.wants(sh, offer) {
@@ -75,7 +87,7 @@ func (s *Service) serveSync(from link.Sender, r *wire.Reader) {
 	if q.flags&stops != 0 {
 		s.replyOnceSaved(from.Peer, id, sh, q, a)
 	} else {
-		s.replyNow(from.Peer, a.append(s.replyHead(id)))
+		reply(from.Peer, a.append(s.replyHead(id)))
 	}
 }
 

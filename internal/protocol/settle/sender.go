@@ -13,12 +13,15 @@ const (
 	// A request takes rows until it has requestBytes, and a round of requests until they have roundBytes.
 	// A stopping node's request may have a whole round's, since the next for that shard waits for the peer's disk.
 	requestBytes, roundBytes = 64 << 10, 256 << 10
-	// Rounds are paced until the node stops. None begins while maxFlying bytes await replies.
+	// Rounds are paced until the node stops. None begins while maxFlying bytes have yet to reach their peers.
 	maxFlying = 1 << 20
 	// However long a round is, the next may begin after longestRest.
 	longestRest = 30 * time.Second
 	// leastCost is what a request is charged at least.
 	leastCost = 1 << 10
+	// The rates are for small rows, whose cost to a host is in their number. A large one's bytes are charged at one part in largeShare,
+	// so that a node whose answers are timely sends them about as fast as the link lets any long message go.
+	largeShare = 16
 	// The open requests to one peer have at most window rows and offers, with each request counted as requestWeight more.
 	// Without that, the retries to a replica that has died exhaust the datagram rate limit. See journal/bugs/requests-to-a-dead-keeper.md.
 	window, requestWeight = 640, 32
@@ -31,6 +34,8 @@ type sender struct {
 	// loading is set while a round's rows are being read. That began at loadingSince.
 	loading              bool
 	loadingSince, freeAt time.Duration
+	// lastPatch is the last that has been made.
+	lastPatch *patch
 }
 
 type outgoing struct {
@@ -55,7 +60,9 @@ func (s *Service) send() time.Duration {
 	}
 	flying := 0
 	for _, c := range s.calls.open {
-		flying += c.bytes
+		if !c.transfer.Acked() {
+			flying += c.bytes
+		}
 	}
 	if flying >= maxFlying {
 		return clock.Never
@@ -66,10 +73,15 @@ func (s *Service) send() time.Duration {
 		return clock.Never
 	}
 	var missed misses
-	store, loaded := s.Store, 0
+	store, loaded, lastPatch := s.Store, 0, p.lastPatch
 	p.loading, p.loadingSince = true, s.Now.Mono
-	s.Offload(func() { loaded, missed = load(store, round) }, func() {
-		p.loading = false
+	s.Offload(func() {
+		loaded, missed = load(store, round)
+		for _, o := range round[:loaded] {
+			lastPatch = o.encodePatch(store, lastPatch)
+		}
+	}, func() {
+		p.loading, p.lastPatch = false, lastPatch
 		s.missed(missed)
 		s.dispatch(round, loaded)
 	})
@@ -159,10 +171,12 @@ func (s *Service) dispatch(round []outgoing, n int) {
 		}
 		o.tie.leftOut, o.tie.weight, o.tie.sentAt = 0, o.weight(), s.Now.Mono
 		body := o.append(nil, s.process())
-		cost += max(len(body), bytesOf(o.rows), leastCost) // Compression saves the receiver no work.
-		for j := range o.rows {
-			o.rows[j].Body = nil
+		if len(o.rows) > 0 && len(o.rows[0].Body) > largeRow {
+			cost, o.tie.sentOpen = cost+max(len(body)/largeShare, largeRow), s.isOpen(o.rows[0].Period)
+		} else {
+			cost += max(len(body), bytesOf(o.rows), leastCost) // Compression saves the receiver no work.
 		}
+		s.releaseBodies(o.request)
 		o.tie.sending = s.call(o.tie.Peer, link.KindRows, body, o.patience(), func(r *reply) { s.answered(o.shard, o.tie, o.request, r) })
 	}
 	if s.stopping {

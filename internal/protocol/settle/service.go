@@ -88,6 +88,7 @@ type Service struct {
 	boots      map[ident.ID]uint32
 	calls      calls
 	sender     sender
+	applying   applying
 	pace       pace
 	reads      reads
 	expiry     expiry
@@ -225,6 +226,7 @@ func (s *Service) run() {
 	s.listAgain()
 	s.expireReads()
 	s.forgetLeads()
+	s.forgetBases()
 	s.expire()
 	s.reopenEarlyRows()
 	for _, sh := range s.shards {

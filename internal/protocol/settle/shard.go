@@ -55,7 +55,7 @@ func (e *entry) owe(bits uint8) {
 }
 
 func (sh *shard) memory() int {
-	const shardBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 184, 64, 104, 152, 40, 192
+	const shardBytes, entryBytes, summedBytes, tieBytes, peerBytes, coveredBytes = 184, 64, 104, 160, 40, 192
 	bytes := shardBytes + cap(sh.rows)*entryBytes + len(sh.summed)*summedBytes
 	for _, t := range sh.ties {
 		bytes += tieBytes + cap(t.named)*peerBytes + (len(t.covered)+7)/8*coveredBytes

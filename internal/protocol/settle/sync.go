@@ -45,6 +45,10 @@ type tie struct {
 	nearest bool
 	// due is set when there may be something to send, busy while a request is out, and cut once the peer is no replica.
 	due, busy, cut bool
+	// form is that of its next large row. sentOpen is set if the last was of the open minute, and kept is the version of that which the peer has.
+	form     form
+	sentOpen bool
+	kept     *Row
 	// sending is the request that is out, since sentAt.
 	sending *link.Transfer
 	sentAt  time.Duration
@@ -88,7 +92,7 @@ func (s *Service) isUrgent(sh *shard, t *tie, e *entry) bool {
 		return true
 	case e.Level != Process:
 		return t.nearest && (s.makes(e) || e.Level == Live && !sh.first || sh.first && e.Level != Answer && !s.sendsOneCopy())
-	case s.sendsOneCopy():
+	case s.sendsOneCopy() && !s.copiesByTies(e.Key):
 		return t.nearest && s.isOwn(e) && !s.yields()
 	}
 	// The primary passes a row on to the next, unless that is where it came from.
@@ -135,6 +139,8 @@ func (s *Service) plan(sh *shard, t *tie, room int) *request {
 		}
 	}
 	left := s.pickRows(sh, t, q, room)
+	s.takeTurns(t, q)
+	q.patch = s.planPatch(sh, t, q)
 	s.setFlags(sh, t, q)
 	idle := len(q.rows)+len(q.offers) == 0
 	if !t.checked || !left && len(q.offers) == 0 && s.Now.Mono >= t.checkedAt+gapAfterCheck(sh.name.Level, idle, c.to-newest) {
@@ -258,7 +264,7 @@ func (s *Service) answered(sh *shard, t *tie, q *request, r *reply) {
 		return
 	}
 	a := readResponse(r.Reader)
-	if r.Err() != nil || len(a.wanted) != (len(q.offers)+7)/8 {
+	if _, offers := q.sent(); r.Err() != nil || len(a.wanted) != (len(offers)+7)/8 {
 		return
 	}
 	if a.flags&unsaved != 0 && s.seeksAnotherDisk(sh, t) {
@@ -280,6 +286,7 @@ func (s *Service) answered(sh *shard, t *tie, q *request, r *reply) {
 	if r.boot != t.boot {
 		t.boot, t.covered = r.boot, nil
 	}
+	rests := s.patchAnswered(t, q, a) || r.flags&busy != 0
 	for _, row := range q.rows {
 		if q.flags&spareCopy != 0 {
 			s.copying.copied(row, t.ID, 1)
@@ -295,7 +302,7 @@ func (s *Service) answered(sh *shard, t *tie, q *request, r *reply) {
 				e.unproven = unprovenBeats
 				s.prove(e, q, a)
 			}
-			if i < len(q.offers) && a.wanted[i/8]&(1<<(i%8)) != 0 {
+			if i < len(q.offers) && a.wants(i) {
 				e.unsent, t.covered = e.unsent|t.bit, nil
 			}
 		}
@@ -309,7 +316,7 @@ func (s *Service) answered(sh *shard, t *tie, q *request, r *reply) {
 		t.covered = nil
 	}
 	s.delivered(sh, t, q, a)
-	t.due, s.sender.due = s.stopping || r.flags&busy == 0, true
+	t.due, s.sender.due = s.stopping || !rests, true
 	if a.flags&renames != 0 {
 		t.named = a.named
 		s.elect(sh)

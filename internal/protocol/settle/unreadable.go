@@ -113,5 +113,5 @@ func (s *Service) listAgain() {
 func (s *Service) isAiling() bool {
 	isLong := func(since time.Duration) bool { return s.Now.Mono > since+stuckAfter }
 	return s.isBehind() || s.summing && isLong(s.summingSince) || s.sender.loading && isLong(s.sender.loadingSince) ||
-		len(s.unreadable.keys) > 0 && isLong(s.unreadable.since)
+		len(s.applying.queue) > 0 && isLong(s.applying.since) || len(s.unreadable.keys) > 0 && isLong(s.unreadable.since)
 }
