@@ -23,11 +23,13 @@ type demand struct {
 // budgets are how many series one metric of a kind keeps exact, and how many the metrics that do not fit share.
 type budgets struct {
 	exact, folded int
+	// all, if not zero, is the room of all the metrics that stay exact. Otherwise that is fullMetrics times exact.
+	all int
 	// labels, if not zero, is how many the series of all the metrics that stay exact may have.
 	labels int
 }
 
-// fullMetrics is how many metrics of a kind may be at their limit at once. It bounds memory.
+// fullMetrics is how many metrics of a kind may be at their limit at once, as far as exactMemory allows.
 const fullMetrics = 4
 
 func (k Kind) nodeSeries() budgets {
@@ -50,7 +52,7 @@ func allot(demands []demand, b budgets) (cut []demand) {
 		return cmp.Or(oneIf(b.established)-oneIf(a.established), a.extra-b.extra)
 	})
 	var rest []demand
-	room, labels, budget := fullMetrics*b.exact, b.labels, b.folded
+	room, labels, budget := cmp.Or(b.all, fullMetrics*b.exact), b.labels, b.folded
 	for _, d := range demands {
 		if !d.offends && d.extra <= min(b.exact, room) && (b.labels == 0 || d.labels <= labels) {
 			room, labels = room-d.extra, labels-d.labels
@@ -219,6 +221,13 @@ func (s *Summary) shed(p plan) (dropped []Key) {
 // lose takes one step towards saving excess bytes, and returns the keys of any metrics that it has dropped.
 func (s *Summary) lose(excess, limit int, p plan) []Key {
 	if s.forgetNodes(excess) {
+		return nil
+	}
+	tightened := false
+	for i := 0; i < len(s.Metrics) && !p.headline; i++ {
+		tightened = s.Metrics[i].tighten(p) || tightened
+	}
+	if tightened {
 		return nil
 	}
 	victims := s.shrink(excess, limit, p)

@@ -52,7 +52,7 @@ func (f *Figures) ceiling() ceiling {
 func (c *cell) ceiling(kind Kind) ceiling {
 	const short = 64
 	s, isStream := c.collector.(*stream)
-	if !isStream || len(s.pending) > short || s.ranks.Len() > 0 {
+	if !isStream || len(s.pending) > short || s.ranks.Len() > 0 || s.packed != nil {
 		f := c.figures(kind)
 		return f.ceiling()
 	}

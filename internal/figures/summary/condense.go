@@ -61,7 +61,7 @@ func (t *tally) absorb(part *tally) {
 	for _, each := range part.cells {
 		c := t.cell(each.labels)
 		c.set(each.gauge, each.doubted, each.inputs)
-		c.add(each.amount, each.collector)
+		t.add(c, each.amount, each.collector)
 	}
 	if part.folded {
 		t.folds = sumFolds([]*Metric{{folds: t.folds}, {folds: part.folds}})

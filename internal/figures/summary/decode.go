@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"unicode/utf8"
@@ -34,6 +35,9 @@ func decodeWith(b []byte, pairs *pairReader) (*Summary, error) {
 	n := r.Int(r.Len() / 2)
 	s.Metrics = make([]Metric, 0, min(n, usual))
 	for ; n > 0 && r.Err() == nil; n-- {
+		if len(s.Metrics) == sampled {
+			s.Metrics = slices.Grow(s.Metrics, min(n, ManyMetrics))
+		}
 		s.Metrics = append(s.Metrics, d.readMetric())
 	}
 	if flags&hasAbsences != 0 {
@@ -76,8 +80,8 @@ type decoder struct {
 	context
 	r     *wire.Reader
 	pairs *pairReader
-	// labels is the length of all series' labels so far.
-	labels int
+	// labels is the length of all series' labels so far, and credits that of the folds'.
+	labels, credits int
 }
 
 // checkKey is less strict than CheckName, whose idea of a printable character
@@ -168,7 +172,7 @@ func (d *decoder) readSeries(kind Kind, nodes int) []Series {
 	d.pairs.beginMetric(len(series))
 	for i := range series {
 		if i == sampled {
-			d.pairs.all = growAlike(d.pairs.all, 0, len(series))
+			d.pairs.all = growAlike(d.pairs.all, 0, len(series), 0)
 		}
 		d.pairs.readLabels(r)
 		own := 1
@@ -207,14 +211,26 @@ func (d *decoder) readFolds(weight uint128) (folds []fold) {
 		}
 		id, n := int32(0), r.Int(min(r.Len()/2, len(d.pairs.bounds)))
 		f.credits = slices.Grow(f.credits, n)
+		d.pairs.beginMetric(0)
 		for j := range n {
+			previous := id
 			id = d.pairs.readID(r, id)
 			lost := readUint128(r)
-			if r.Err() != nil || lost.compare(f.floor) > 0 || j > 0 && d.pairs.keep(id) <= f.credits[j-1].pair {
+			if r.Err() != nil || lost.compare(f.floor) > 0 || j > 0 && bytes.Compare(d.pairs.pair(id), d.pairs.pair(previous)) <= 0 {
 				r.Fail("bad fold")
 				return nil
 			}
-			f.credits = append(f.credits, credit{d.pairs.keep(id), f.floor.minus(lost)})
+			d.pairs.all, d.pairs.length = append(d.pairs.all, id), d.pairs.length+len(d.pairs.pair(id))
+			f.credits = append(f.credits, credit{amount: f.floor.minus(lost)})
+		}
+		if d.credits += d.pairs.length; d.credits > 2*maxAllLabels {
+			r.Fail("too many labels")
+			return nil
+		}
+		text := d.pairs.text()
+		for j, id := range d.pairs.all {
+			length := len(d.pairs.pair(id))
+			f.credits[j].pair, text = text[:length], text[length:]
 		}
 		folds = append(folds, f)
 	}

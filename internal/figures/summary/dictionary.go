@@ -20,13 +20,16 @@ import (
 // maxPooledPairs keeps large dictionaries out of the pools. A table takes as long to clear as it has ever been large.
 const maxPooledPairs = 1 << 10
 
+// maxPooledBytes does so for other room, of which a pool would keep one for each core.
+const maxPooledBytes = 1 << 20
+
 // sampled is after how many items the room for the rest is estimated. Appending alone leaves four times a long list in garbage.
 const sampled = 1 << 10
 
 // growAlike makes room for the rest of n items in a list, which had a length of start before the sampled ones.
-func growAlike[T any](list []T, start, n int) []T {
-	const most = 4 << 20 // since n may be a peer's word
-	return slices.Grow(list, int(min(int64(len(list)-start)*int64(n-sampled)/(sampled*7/8), most)))
+// Since n may be a peer's word, it adds at most 4 Mi elements beyond those for which the caller vouches.
+func growAlike[T any](list []T, start, n, vouched int) []T {
+	return slices.Grow(list, int(min(int64(len(list)-start)*int64(n-sampled)/(sampled*7/8), int64(vouched)+4<<20)))
 }
 
 // pairWriter is a dictionary that is being written. It takes about 35 bytes for a series that has a value of its own.
@@ -87,7 +90,7 @@ func (d *pairWriter) noteMetric(m *Metric) {
 	previous, script, pairs := Labels{}, len(d.script), len(d.pairs)
 	for i := range m.Series {
 		if i == sampled {
-			d.script, d.pairs = growAlike(d.script, script, len(m.Series)), growAlike(d.pairs, pairs, len(m.Series))
+			d.script, d.pairs = growAlike(d.script, script, len(m.Series), 0), growAlike(d.pairs, pairs, len(m.Series), 0)
 		}
 		shared, rest := m.Series[i].Labels.after(previous)
 		d.script, previous = wire.AppendInt(wire.AppendInt(d.script, shared), rest.count()), m.Series[i].Labels
@@ -140,6 +143,26 @@ func (l Labels) after(previous Labels) (shared int, rest Labels) {
 	return shared, Labels{l.text[length:]}
 }
 
+// withRoom returns a buffer with about the room that the summaries of a large dictionary take. Growing by steps would copy them several times.
+func (d *pairWriter) withRoom(b []byte, summaries ...*Summary) []byte {
+	if d == nil || len(d.script) < 4*sampled {
+		return b
+	}
+	size, previous := len(d.script), ""
+	for _, number := range d.sorted {
+		size, previous = size+2+len(d.pairs[number])-sharedLength(previous, d.pairs[number]), d.pairs[number]
+	}
+	for _, s := range summaries {
+		for i := range s.Metrics {
+			size += 32 + len(s.Metrics[i].Name)
+			for f := range s.Metrics[i].eachFigures {
+				size += f.figuresSize()
+			}
+		}
+	}
+	return slices.Grow(b, size)
+}
+
 // appendPairs writes each name, and then its values.
 func (d *pairWriter) appendPairs(b []byte) []byte {
 	for rest := d.sorted; len(rest) > 0; {
@@ -150,11 +173,7 @@ func (d *pairWriter) appendPairs(b []byte) []byte {
 			n++
 		}
 		b = wire.AppendBytes(wire.AppendInt(b, n), name)
-		start := len(b)
-		for i, number := range rest[:n] {
-			if i == sampled {
-				b = growAlike(b, start, n)
-			}
+		for _, number := range rest[:n] {
 			_, value, _ := cutLabel(d.pairs[number])
 			b, previous = appendAfter(b, previous, value), value
 		}
@@ -198,10 +217,9 @@ func baseAt(previous []int32, position int) int32 {
 
 // pairReader is a dictionary that is being read, and room for one metric's labels.
 type pairReader struct {
-	// pairs has them all, and bounds where each starts and the last ends. kept is a copy, once a part of it is to be kept.
+	// pairs has them all, and bounds where each starts and the last ends.
 	pairs  []byte
 	bounds []int32
-	kept   string
 	// all has the ids of the metric's series so far. Their text has length bytes, and ends says where each series' ends.
 	all    []int32
 	length int
@@ -220,8 +238,9 @@ func newPairReader() *pairReader {
 }
 
 func (d *pairReader) release() {
-	d.kept = ""
-	pairReaders.Put(d)
+	if cap(d.pairs)+4*cap(d.all) <= maxPooledBytes {
+		pairReaders.Put(d)
+	}
 }
 
 func (d *pairReader) pair(id int32) []byte { return d.pairs[d.bounds[id]:d.bounds[id+1]] }
@@ -229,14 +248,6 @@ func (d *pairReader) pair(id int32) []byte { return d.pairs[d.bounds[id]:d.bound
 func (d *pairReader) name(id int32) []byte {
 	pair := d.pair(id)
 	return pair[1 : 1+int(pair[0])]
-}
-
-// keep returns a pair that outlives the dictionary.
-func (d *pairReader) keep(id int32) string {
-	if d.kept == "" {
-		d.kept = string(d.pairs)
-	}
-	return d.kept[d.bounds[id]:d.bounds[id+1]]
 }
 
 func (d *pairReader) readPairs(r *wire.Reader) {
@@ -252,7 +263,7 @@ func (d *pairReader) readPairs(r *wire.Reader) {
 		before := len(d.pairs)
 		for i := range n {
 			if i == sampled {
-				d.pairs = growAlike(d.pairs, before, n)
+				d.pairs = growAlike(d.pairs, before, n, 2*r.Len())
 			}
 			shared, rest := readDifference(r, len(value), MaxLabelValue)
 			d.pairs = append(append(append(d.pairs, byte(len(name))), name...), byte(shared+len(rest)-1))

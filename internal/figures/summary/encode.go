@@ -23,7 +23,7 @@ func kindIn(flags byte) Kind { return Kind(flags&3 | flags>>6<<2) }
 func (s *Summary) Append(b []byte) []byte {
 	pairs := newPairWriter(s)
 	defer pairs.release()
-	return s.appendWith(b, pairs, hasLabels*oneIf(pairs.hasPairs()))
+	return s.appendWith(pairs.withRoom(b, s), pairs, hasLabels*oneIf(pairs.hasPairs()))
 }
 
 // appendWith appends the summary that comes next in a dictionary's script, and the dictionary too if flags is hasLabels.
@@ -106,11 +106,7 @@ func (f *Figures) appendFigures(b []byte) []byte {
 
 func (e *encoder) appendSeries(b []byte, m *Metric) []byte {
 	b = wire.AppendInt(b, len(m.Series))
-	start := len(b)
 	for i := range m.Series {
-		if i == sampled {
-			b = growAlike(b, start, len(m.Series))
-		}
 		s := &m.Series[i]
 		b = e.pairs.appendLabels(b, i == 0)
 		if m.Nodes > 1 {

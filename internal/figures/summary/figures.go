@@ -148,7 +148,7 @@ func sumFigures(parts []*Figures, disjoint bool) Figures {
 			digests++
 		}
 	}
-	if digests > 1 {
+	if _, isWholly := f.digest.(wholly); digests > 1 || isWholly { // The other parts may lie anywhere.
 		f.digest = f.digest.merge(parts)
 	} else if digests == 1 {
 		f.digest = f.unpacked()

@@ -87,6 +87,7 @@ func (r *Readings) freeze(o Origin, labelled bool) *Summary {
 	var left []Key
 	if labelled || !s.hasLabels() {
 		s.fold(Kind.nodeSeries, plan{})
+		foldToMemory(plan{}, s)
 		left = s.shed(plan{})
 	}
 	s.recordAbsences(left, []*Summary{&refusals}, plan{})

@@ -83,8 +83,7 @@ func (distributionKind) readWrite(r *wire.Reader, w *write) {
 		weight, d := readSpread(r, false)
 		if all, ok := d.(*spread); ok && r.Err() == nil {
 			s := new(stream)
-			s.ranks.AddSketch(all.ranks)
-			s.sum.add(all.exactSum(new(exact)))
+			s.addSpread(all)
 			w.amount, w.more = weight.lo, s
 		}
 		return
@@ -130,6 +129,23 @@ type stream struct {
 	pending []Observation // in neither ranks nor sum yet
 	ranks   sketch.Stream
 	sum     adder
+	// packed has the earlier readings, if the stream has been shrunk. They are in none of the other fields.
+	packed digest
+}
+
+// loose returns the memory of the readings that are not packed.
+func (s *stream) loose() int {
+	const observationSize, thresholdSize = 16, 24
+	return observationSize*cap(s.pending) + thresholdSize*s.ranks.Len()
+}
+
+// shrink prunes the readings to a budget of bytes, and packs them.
+func (s *stream) shrink(budget int) { *s = stream{packed: s.digest().prune(budget, 1).pack()} }
+
+// addSpread takes the readings of a digest.
+func (s *stream) addSpread(all *spread) {
+	s.ranks.AddSketch(all.ranks)
+	s.sum.add(all.exactSum(new(exact)))
 }
 
 func (s *stream) observe(o Observation) {
@@ -161,10 +177,16 @@ func (s *stream) addTo(series collector) collector {
 	to.ranks.AddStream(&s.ranks)
 	to.sum.add(&s.sum.sum)
 	to.observeAll(nil, s.pending)
+	if s.packed != nil {
+		to.addSpread(s.packed.unpack().(*spread))
+	}
 	return to
 }
 
 func (s *stream) digest() digest {
-	s.flush()
+	if s.flush(); s.packed != nil {
+		s.addSpread(s.packed.unpack().(*spread))
+		s.packed = nil
+	}
 	return &spread{ranks: s.ranks.Sketch(), sum: s.sum.result()}
 }

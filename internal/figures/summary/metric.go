@@ -19,6 +19,7 @@ type Metric struct {
 	whole       int    // see Whole
 	established bool   // on some node's Roster, or in a headline's part, in the last answer
 	neverFolds  bool   // on some node that reported it
+	churns      bool   // see churning; it is not encoded
 	folds       []fold // sorted by label
 	senders     senders
 	dated       dated

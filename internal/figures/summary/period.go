@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// MetricShards is how many parts a Period or a Window is cut into, by ShardOf. The limits on names and series apply to each.
+	// MetricShards is how many parts a Period or a Window is cut into, by ShardOf. The limits on names and series apply to each, and that on memory to all of a Period together.
 	MetricShards = 16
 	// MaxPeriod is the most epochs that a Period spans.
 	MaxPeriod = 1 << 16
@@ -339,6 +339,7 @@ func addFigures(parts []*Period, apart bool) (*Period, error) {
 	sum.addCovers(parts)
 	// Live answers are only added up to be read, and have been pruned for the last time.
 	how := plan{window: true, period: !live, apart: apart, spends: apart, nodeEpochs: int(sum.NodeEpochs())}
+	var shards [MetricShards]*Summary
 	for i := range sum.slices {
 		var figures []*Summary
 		for _, part := range parts {
@@ -347,9 +348,13 @@ func addFigures(parts []*Period, apart bool) (*Period, error) {
 			}
 		}
 		var err error
-		if sum.slices[i].figures, err = addMetricShards(first, last, figures, how); err != nil {
+		if shards[i], err = addMetricShards(first, last, figures, how); err != nil {
 			return nil, err
 		}
+		sum.slices[i].figures = shards[i]
+	}
+	if len(parts) > 1 {
+		foldToMemory(how, shards[:]...)
 	}
 	return sum, nil
 }

@@ -39,16 +39,34 @@ func (p *Period) appendHead(b []byte) []byte {
 }
 
 func (p *Period) append(b []byte) []byte {
-	usual, epochs := p.usualReporters()
 	figures := func(i int) *Summary { return p.slices[i].figures }
-	b = appendMetricShards(wire.AppendBytes(b, p.appendHead(nil)), blankMetricShard(p.Span()), maxAllLabels, figures, func(b []byte, i int, m *Metric) []byte {
+	b = appendMetricShards(wire.AppendBytes(b, p.appendHead(nil)), blankMetricShard(p.Span()), maxAllLabels, figures, p.reportersWriter())
+	return appendCovers(b, p.sure)
+}
+
+// nodesWriter appends what is known of a metric's nodes.
+type nodesWriter func(b []byte, metricShard int, m *Metric) []byte
+
+func (p *Period) reportersWriter() nodesWriter {
+	usual, epochs := p.usualReporters()
+	return func(b []byte, i int, m *Metric) []byte {
 		own := p.slices[i].reporters[m.Key]
 		if slices.Equal(own, usual) {
 			return wire.AppendBool(b, false)
 		}
 		return appendCounts(wire.AppendBool(b, true), own, epochs)
-	})
-	return appendCovers(b, p.sure)
+	}
+}
+
+// encodeNodes returns the second section of a metric shard.
+func (s *Summary) encodeNodes(metricShard int, appendNodes nodesWriter) (nodes []byte) {
+	for j := range s.Metrics {
+		nodes = appendNodes(nodes, metricShard, &s.Metrics[j])
+	}
+	if dated, amounts := encodeDated(s), encodeAmounts(s); dated != nil || amounts != nil {
+		nodes = append(wire.AppendBytes(nodes, dated), amounts...)
+	}
+	return nodes
 }
 
 // usualReporters returns those of a metric that every counted process reports whole, and for how many epochs a metric has any.
@@ -72,6 +90,10 @@ type Wanted struct {
 	Names []string
 	// Quarters is set if an hour's counters are to keep their amounts in each.
 	Quarters bool
+	// Shards, if there are any, are the only metric shards. Names must then be none.
+	Shards []int
+	// Few has a period of over ManyMetrics fail with ErrManyMetrics.
+	Few bool
 }
 
 // Period is DecodePeriod.
@@ -135,7 +157,7 @@ func sharedDictionary(all []*Summary, mostLabels int) *pairWriter {
 	return newPairWriter(all...)
 }
 
-func appendMetricShards(b, last []byte, sharedLabels int, figures func(metricShard int) *Summary, appendNodes func(b []byte, metricShard int, m *Metric) []byte) []byte {
+func appendMetricShards(b, last []byte, sharedLabels int, figures func(metricShard int) *Summary, appendNodes nodesWriter) []byte {
 	mask, all := 0, make([]*Summary, 0, MetricShards)
 	for i := range MetricShards {
 		if s := figures(i); !s.isBlank() {
@@ -146,22 +168,19 @@ func appendMetricShards(b, last []byte, sharedLabels int, figures func(metricSha
 	defer pairs.release()
 	b = wire.AppendInt(b, mask|sharesLabels*oneIf(pairs.hasPairs()))
 	if pairs.hasPairs() {
-		b, encode = pairs.appendPairs(b), func(s *Summary, b []byte) []byte { return s.appendWith(b, pairs, 0) }
+		b, encode = pairs.appendPairs(pairs.withRoom(b, all...)), func(s *Summary, b []byte) []byte { return s.appendWith(b, pairs, 0) }
 	}
 	for i := range MetricShards {
 		if s := figures(i); !s.isBlank() {
-			var nodes []byte
-			for j := range s.Metrics {
-				nodes = appendNodes(nodes, i, &s.Metrics[j])
-			}
-			if dated, amounts := encodeDated(s), encodeAmounts(s); dated != nil || amounts != nil {
-				nodes = append(wire.AppendBytes(nodes, dated), amounts...)
-			}
-			encoded, shared := encode(s, nil), 0
+			start, shared := len(b), 0
+			b = encode(s, b)
+			encoded := b[start:]
 			for shared < min(len(encoded), len(last), maxShared) && encoded[shared] == last[shared] {
 				shared++
 			}
-			b, last = wire.AppendBytes(wire.AppendBytes(wire.AppendInt(b, shared), encoded[shared:]), nodes), encoded
+			last = append(last[:0], encoded[:min(len(encoded), maxShared)]...)
+			var room [2 * binary.MaxVarintLen64]byte
+			b = wire.AppendBytes(slices.Replace(b, start, start+shared, wire.AppendInt(wire.AppendInt(room[:0], shared), len(encoded)-shared)...), s.encodeNodes(i, appendNodes))
 		}
 	}
 	return b
@@ -170,6 +189,10 @@ func appendMetricShards(b, last []byte, sharedLabels int, figures func(metricSha
 func readMetricShards(r *wire.Reader, head []byte, wanted Wanted, readNodes func(r *wire.Reader, metricShard int, m *Metric)) (figures [MetricShards]*Summary, err error) {
 	mask, needed, pairs := r.Int(2*sharesLabels-1), MetricShardsOf(wanted.Names), newPairReader()
 	defer pairs.release()
+	metrics := 0
+	if wanted.Shards != nil {
+		needed = wanted.Shards
+	}
 	if mask&sharesLabels != 0 {
 		pairs.readPairs(r)
 	}
@@ -200,7 +223,12 @@ func readMetricShards(r *wire.Reader, head []byte, wanted Wanted, readNodes func
 		if nodes.Err() != nil {
 			return figures, nodes.Err()
 		}
-		figures[i] = s.Select(Named(wanted.Names))
+		if figures[i] = s; len(wanted.Names) > 0 {
+			figures[i] = s.Select(Named(wanted.Names))
+		}
+		if metrics += len(figures[i].Metrics); wanted.Few && metrics > ManyMetrics {
+			return figures, ErrManyMetrics
+		}
 	}
 	return figures, r.Err()
 }

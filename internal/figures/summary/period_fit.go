@@ -93,14 +93,24 @@ func (p *Period) excess(all periodBulk) int {
 func (p *Period) fitted(apart bool) *Period {
 	all, within := p.bulk(), *p
 	if p.mustBeCoarse(all) {
-		within.coarse, all.runs = true, all.metrics
-		within.countReporters(func(shard int, key Key) timeline[reporters] { return timelineOf(p.bounds(shard, key)) })
+		within, all.runs = *p.coarsened(), all.metrics
 	}
 	for excess := within.excess(all); excess > 0 && all.metrics > 0; excess = within.excess(all) {
 		within.shed(excess, plan{window: true, period: true, apart: apart, nodeEpochs: int(p.NodeEpochs())})
 		all = within.bulk()
 	}
 	return &within
+}
+
+// coarsened returns the period with one count of reporters for each metric.
+func (p *Period) coarsened() *Period {
+	if p.coarse {
+		return p
+	}
+	coarse := *p
+	coarse.coarse = true
+	coarse.countReporters(func(shard int, key Key) timeline[reporters] { return timelineOf(p.bounds(shard, key)) })
+	return &coarse
 }
 
 // shed saves about excess bytes. The period must not be shared yet, but its metric shards may be.

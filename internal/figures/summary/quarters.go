@@ -24,7 +24,23 @@ func (a *amounts) pack() digest          { return a }
 func (a *amounts) unpack() digest        { return a }
 func (a *amounts) prune(_, _ int) digest { return a }
 
-func (*amounts) merge(parts []*Figures) digest {
+func (*amounts) merge(parts []*Figures) digest { return sumAmounts(parts) }
+
+// wholly is the digest of a series that lies wholly in one quarter, as all do in a minute. It takes no memory.
+type wholly uint8
+
+func (wholly) append(b []byte) []byte        { return b }
+func (wholly) size() int                     { return counterSize }
+func (wholly) entries() int                  { return 0 }
+func (q wholly) pack() digest                { return q }
+func (q wholly) unpack() digest              { return q }
+func (q wholly) prune(_, _ int) digest       { return q }
+func (wholly) merge(parts []*Figures) digest { return sumAmounts(parts) }
+
+func sumAmounts(parts []*Figures) digest {
+	if q, ok := parts[0].digest.(wholly); ok && !slices.ContainsFunc(parts[1:], func(f *Figures) bool { return f.digest != digest(q) }) {
+		return q
+	}
 	sum := new(amounts)
 	for _, part := range parts {
 		for i, amount := range part.amounts() {
@@ -46,15 +62,29 @@ const counterSize = 3
 
 // isWeightOnly reports whether the figures are a counter's, or have no readings.
 func (f *Figures) isWeightOnly() bool {
-	_, isCounter := f.digest.(*amounts)
-	return isCounter || f.digest == nil
+	switch f.digest.(type) {
+	case nil, wholly, *amounts:
+		return true
+	}
+	return false
 }
 
-func (f *Figures) amounts() amounts {
-	if a, ok := f.digest.(*amounts); ok {
-		return *a
+func (f *Figures) amounts() (a amounts) {
+	switch d := f.digest.(type) {
+	case wholly:
+		a[d] = f.weight
+	case *amounts:
+		a = *d
 	}
-	return amounts{}
+	return a
+}
+
+// digest returns the least that says as much as some amounts, which add up to a weight.
+func (a amounts) digest(weight uint128) digest {
+	if q := slices.Index(a[:], weight); q >= 0 {
+		return wholly(q)
+	}
+	return new(a)
 }
 
 // eachFigures yields those of each series, or else the metric's own.
@@ -79,8 +109,8 @@ func (m *Metric) hasAmounts() bool {
 	return true
 }
 
-// withAmounts returns a summary, which may be nil, with other digests for its counters' series.
-func (s *Summary) withAmounts(of func(weight uint128) digest) *Summary {
+// withAmounts returns a summary, which may be nil, with another digest for its counters' series.
+func (s *Summary) withAmounts(d digest) *Summary {
 	if s == nil {
 		return nil
 	}
@@ -89,7 +119,7 @@ func (s *Summary) withAmounts(of func(weight uint128) digest) *Summary {
 		if m := &s.Metrics[i]; m.Kind == Counter {
 			m.Series = slices.Clone(m.Series)
 			for f := range m.eachFigures {
-				f.digest = of(f.weight)
+				f.digest = d
 			}
 		}
 	}
@@ -100,14 +130,10 @@ func (s *Summary) withAmounts(of func(weight uint128) digest) *Summary {
 const NoQuarter = -1
 
 func (s *Summary) inQuarter(quarter int) *Summary {
-	return s.withAmounts(func(weight uint128) digest {
-		if quarter == NoQuarter {
-			return nil
-		}
-		a := new(amounts)
-		a[quarter] = weight
-		return a
-	})
+	if quarter == NoQuarter {
+		return s.withAmounts(nil)
+	}
+	return s.withAmounts(wholly(quarter))
 }
 
 // InQuarter returns the period with counters that say that all of them lies in one quarter of their hour.
@@ -260,7 +286,7 @@ func readAmounts(r *wire.Reader, s *Summary) {
 			return
 		}
 		for f := range s.Metrics[next].eachFigures {
-			a, rest := new(amounts), f.weight
+			a, rest := amounts{}, f.weight
 			for q := 0; q < Quarters-1 && !rest.isZero(); q++ {
 				if a[q] = readUint128(r); a[q].compare(rest) > 0 {
 					r.Fail("a quarter has more than its hour")
@@ -268,7 +294,8 @@ func readAmounts(r *wire.Reader, s *Summary) {
 				}
 				rest = rest.minus(a[q])
 			}
-			a[Quarters-1], f.digest = rest, a
+			a[Quarters-1] = rest
+			f.digest = a.digest(f.weight)
 		}
 	}
 }

@@ -28,6 +28,10 @@ type Readings struct {
 	fleet *Names
 	// mostLabels is what the Roster's Epoch allows, or zero for any number.
 	mostLabels int
+	// memory is that of all the tallies, and foldedTo what the last fold for its sake has left.
+	memory, foldedTo int
+	// loose is that of their streams' readings that are not packed.
+	loose int
 }
 
 const maxDoubted = 1 << 12
@@ -83,7 +87,10 @@ func (r *Readings) Add(batches ...*Batch) error {
 	for _, s := range steps {
 		switch {
 		case s.tally != nil:
+			s.tally.mostLoose = r.mostLoose(s.Kind)
+			r.count(s.tally, -1)
 			r.kinds[s.Kind].extra += s.tally.take(s.write, s.batch)
+			r.count(s.tally, 1)
 			s.tally.noteAge(s.write, s.batch)
 		case s.effect == doubts:
 			r.doubt(s.Key)
@@ -237,6 +244,7 @@ func (r *Readings) keepWithinBudget(kind Kind) {
 			largest.giveUp()
 		}
 	}
+	r.foldToMemory()
 }
 
 // foldAll brings the kinds that can fold before the close within their budgets.
@@ -259,12 +267,18 @@ func (r *Readings) fold(kind Kind) {
 	u, b := &r.kinds[kind], kind.nodeSeries()
 	b.labels = r.mostLabels
 	for _, d := range allot(demands, b) {
-		t := tallies[d.metric]
-		u.extra -= t.extra()
-		t.fold(1+d.extra, &u.sieves)
-		u.extra += t.extra()
+		r.foldTally(tallies[d.metric], 1+d.extra)
 	}
 	u.foldAbove = u.extra + min(kind.nodeSeries().exact, maxFoldGap)
+}
+
+func (r *Readings) foldTally(t *tally, room int) {
+	u := &r.kinds[t.Kind]
+	u.extra -= t.extra()
+	r.count(t, -1)
+	t.fold(room, &u.sieves)
+	r.count(t, 1)
+	u.extra += t.extra()
 }
 
 // sorted returns the tallies of some kinds, in order of key.

@@ -103,7 +103,10 @@ func (r *runs) addList(n int, series func(i int) (*Labels, *Figures)) {
 
 // sum returns a series for each set of labels in the lists.
 func (r *runs) sum(p plan, disjoint bool, nodes int) []Series {
-	defer runPool.Put(r)
+	const perLink = 32
+	if perLink*cap(r.links) <= maxPooledBytes {
+		defer runPool.Put(r)
+	}
 	for len(r.ends) > 1 {
 		r.mergePairs()
 	}

@@ -19,8 +19,11 @@ type tally struct {
 	index  map[Labels]int // of cells, once they are too many to search
 	cost   int            // of cells
 	labels int            // likewise
-	folds  []fold
-	sieve  *sieve // nil for most
+	text   int            // the bytes of those
+	// loose and packed are the memory of the cells' streams, beside digestMemory for each. One that has over mostLoose is shrunk, unless that is zero.
+	loose, packed, mostLoose int
+	folds                    []fold
+	sieve                    *sieve // nil for most
 	// ages is nil unless the metric is late growth.
 	ages *Ages
 }
@@ -56,7 +59,7 @@ func (t *tally) take(w *write, b *Batch) (growth int) {
 	at := t.placeFor(w, labels)
 	c := &t.cells[at]
 	c.set(w.gauge, w.effect == withdraws, input)
-	c.add(w.amount, w.more)
+	t.add(c, w.amount, w.more)
 	return t.extra() - before
 }
 
@@ -85,10 +88,25 @@ func (c *cell) set(gauge float64, doubted bool, inputs Input) {
 	c.gauge, c.doubted = gauge, doubted || bits.OnesCount8(uint8(c.inputs)) > 1
 }
 
-func (c *cell) add(amount uint64, more collector) {
-	c.amount += amount
-	if more != nil {
-		c.collector = more.addTo(c.collector)
+// add gives one of the cells some more readings.
+func (t *tally) add(c *cell, amount uint64, more collector) {
+	if c.amount += amount; more == nil {
+		return
+	}
+	t.count(c, -1)
+	c.collector = more.addTo(c.collector)
+	if s, ok := c.collector.(*stream); ok && t.mostLoose > 0 && s.loose() > t.mostLoose {
+		s.shrink(min(max(t.mostLoose/4, tightBudget), readerBudget))
+	}
+	t.count(c, 1)
+}
+
+// count adds the memory of a cell's stream to the tally's, or with a sign of -1 takes it off.
+func (t *tally) count(c *cell, sign int) {
+	if s, ok := c.collector.(*stream); ok {
+		if t.loose += sign * s.loose(); s.packed != nil {
+			t.packed += sign * (memoryOf(s.packed) - digestMemory)
+		}
 	}
 }
 
@@ -117,6 +135,7 @@ func (t *tally) place(labels Labels) int {
 		t.index[labels] = len(t.cells)
 	}
 	t.cells, t.cost, t.labels = append(t.cells, cell{labels: labels}), t.cost+labels.cost(), t.labels+labels.count()
+	t.text += len(labels.text)
 	return len(t.cells) - 1
 }
 
@@ -139,7 +158,7 @@ func (t *tally) fold(room int, sieves *int) {
 	}
 	t.folded = true
 
-	t.cells, t.cost, t.labels = t.cells[:0], 0, 0
+	t.cells, t.cost, t.labels, t.text, t.loose, t.packed = t.cells[:0], 0, 0, 0, 0, 0
 	if clear(t.index); len(old) > 4*(room+maxFoldGap) { // The tables will never be so large again.
 		t.cells, t.index = nil, nil
 	}
@@ -149,8 +168,9 @@ func (t *tally) fold(room int, sieves *int) {
 		}
 		if c := t.cell(labels[i]); c.collector == nil {
 			c.amount, c.collector = c.amount+was.amount, was.collector
+			t.count(c, 1)
 		} else {
-			c.add(was.amount, was.collector)
+			t.add(c, was.amount, was.collector)
 		}
 	}
 	clear(old[len(t.cells):])
