@@ -91,7 +91,7 @@ func (m *misses) getBriefly(store Store, figures Figures, wanted []Row, part fun
 			if row, isBrief := peekBrief(store, want); isBrief {
 				rows, hasBriefs = append(rows, row), true
 			} else {
-				rows = append(rows, m.get(store, want.Key)...)
+				rows = append(rows, m.getParts(store, want.Key)...)
 			}
 		}
 		for i := range rows {
@@ -99,7 +99,7 @@ func (m *misses) getBriefly(store Store, figures Figures, wanted []Row, part fun
 		}
 		if hasBriefs && !m.any() {
 			for _, i := range figures.Lacking(dropMembers(slices.Clone(rows)), metrics, labels) {
-				copy(rows[i:], m.get(store, rows[i].Key))
+				copy(rows[i:], m.getParts(store, rows[i].Key))
 				rows[i].Cut = period[0].Cut
 			}
 		}

@@ -112,7 +112,7 @@ func (m *misses) blame(rows []Row, err error) int {
 	malformed, isNamed := errors.AsType[*MalformedError](err)
 	for i, row := range rows {
 		isKnown := slices.ContainsFunc(m.flawed, func(known flaw) bool { return known.Key == row.Key })
-		if !isKnown && (isNamed && row.Key == malformed.Key || !isNamed && (blamed < 0 || len(row.Body) > len(rows[blamed].Body))) {
+		if !isKnown && (isNamed && row.Key == malformed.Key || !isNamed && (blamed < 0 || row.Size() > rows[blamed].Size())) {
 			blamed = i
 		}
 	}
@@ -121,7 +121,10 @@ func (m *misses) blame(rows []Row, err error) int {
 	}
 	if row := rows[blamed]; row.IsSubtotal() { // It is only a cache.
 		m.lost = append(m.lost, row.Key)
-	} else {
+	} else if !row.IsDeferred() {
+		m.flawed = append(m.flawed, flawOf(row, sought))
+	} else if loaded, err := row.Loaded(); err == nil {
+		row.Body = append(slices.Clip(row.Body), loaded.Body...) // after its members
 		m.flawed = append(m.flawed, flawOf(row, sought))
 	}
 	return blamed

@@ -45,6 +45,7 @@ func decodeWrites(rows ...Row) (list []uint32) {
 func isMalformed(row Row) bool { return len(row.Body)%4 != 0 }
 
 func (w writes) Add(rows []Row) ([]byte, error) {
+	rows = loaded(rows)
 	if at := slices.IndexFunc(rows, isMalformed); at >= 0 {
 		return nil, &MalformedError{Key: rows[at].Key}
 	}
@@ -67,6 +68,7 @@ func (w writes) Over(rows []Row, _ []string, _ ...string) ([]byte, error) { retu
 func (w writes) BestOver(periods [][]Row, _ []string, _ ...string) ([]byte, error) {
 	var bests []Row
 	for _, rows := range periods {
+		rows = loaded(rows)
 		if at := slices.IndexFunc(rows, isMalformed); at >= 0 {
 			return nil, &MalformedError{Key: rows[at].Key}
 		}

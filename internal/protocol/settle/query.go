@@ -292,7 +292,9 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 			sum.Weight += row.plainWeight(row.Weight)
 		}
 		sum.Body, err = over(figures, append(dropMembers(slices.Clone(rows)), q.owing(key, gaps, figures)...), part, q.Metrics, q.Labels...)
-		if _, isMalformed := errors.AsType[*MalformedError](err); isMalformed {
+		if missed.any() {
+			return nil, missed, ErrUnreached
+		} else if _, isMalformed := errors.AsType[*MalformedError](err); isMalformed {
 			missed.blame(rows, err)
 			return nil, missed, ErrUnreached
 		} else if err != nil {

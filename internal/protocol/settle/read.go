@@ -211,7 +211,7 @@ func fetchReply(head []byte, rows []Row, err error) []byte {
 
 func bytesOf(rows []Row) (bytes int) {
 	for _, row := range rows {
-		bytes += len(row.Body)
+		bytes += row.Size()
 	}
 	return bytes
 }

@@ -210,6 +210,8 @@ type Row struct {
 	OneSided, Dropped bool
 	// Cut is set in an hour that is given to Over or BestOver, if only the counters of some of its quarters are wanted.
 	Cut Cut
+	// deferred is set if the figures have been left in the store (deferred.go).
+	deferred *deferral
 }
 
 // Figures is the arithmetic on rows' bodies. Its methods run beside the node, several at once. Each keeps only the

@@ -162,7 +162,7 @@ func (m *sum) make(store Store, figures Figures) (bytes int) {
 		rows = m.missed.getBriefly(store, figures, m.inputs, part, nil, nil)
 	} else {
 		for _, input := range m.inputs {
-			rows = append(rows, m.missed.get(store, input.Key)...)
+			rows = append(rows, m.missed.getParts(store, input.Key)...)
 		}
 	}
 	if m.missed.any() {
@@ -173,7 +173,7 @@ func (m *sum) make(store Store, figures Figures) (bytes int) {
 	if m.hasMembers() {
 		members = membersOf(rows)
 	}
-	for m.add(rows, members, figures, part); m.err != nil && !m.subtotal.IsSubtotal(); m.add(rows, members, figures, part) {
+	for m.add(rows, members, figures, part); m.err != nil && !m.subtotal.IsSubtotal() && !m.missed.any(); m.add(rows, members, figures, part) {
 		i := m.missed.blame(rows, m.err)
 		if i < 0 || m.missed.any() {
 			m.missed.flawed = nil // Stand-ins have not helped.

@@ -27,6 +27,8 @@ type misses struct {
 	flawed []flaw
 	// abandoned is set if some were not even tried.
 	abandoned bool
+	// kept is the bytes of the large bodies that the job holds (deferred.go).
+	kept int
 }
 
 func (m *misses) any() bool { return len(m.lost)+len(m.unread) > 0 || m.abandoned }

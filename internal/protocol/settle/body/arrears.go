@@ -45,6 +45,10 @@ func WrittenOff(first, last, until int64, nodes int) *Body {
 func (f Figures) arrears(rows []settle.Row) (*Body, error) {
 	names := map[ident.Prefix]namesRows{}
 	for _, row := range rows {
+		row, err := f.Turns.load(row)
+		if err != nil {
+			return nil, err
+		}
 		if head, _, _ := decodeHead(row.Body); head.claims != nil {
 			names[row.ID.Prefix(ident.RangeDepth)] = nil
 		}

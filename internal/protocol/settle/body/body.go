@@ -205,11 +205,14 @@ func accounts(parts []*Body) *Body {
 	return sum
 }
 
+// mostWithQuarters is the longest body that keeps its counters' quarters.
+const mostWithQuarters = settle.MaxBody - settle.MaxBody/16
+
 // Bytes returns the encoding: a section of accounts, which may grow, and then the period or the window.
 // An hour that would not fit a row otherwise loses its counters' quarters.
 func (b *Body) Bytes() []byte {
 	encoded := b.encode()
-	if b.quarters == nil || len(encoded) <= settle.MaxBody-settle.MaxBody/16 {
+	if b.quarters == nil || len(encoded) <= mostWithQuarters {
 		return encoded
 	}
 	plain := *b
@@ -218,6 +221,14 @@ func (b *Body) Bytes() []byte {
 }
 
 func (b *Body) encode() []byte {
+	if b.window != nil {
+		return b.window.Append(b.encodeHead())
+	}
+	return b.period.Append(b.encodeHead())
+}
+
+// encodeHead returns what comes before the figures.
+func (b *Body) encodeHead() []byte {
 	flags, optional := byte(0), b.encodeSections()
 	if b.window != nil {
 		flags |= isWindowFlag
@@ -228,11 +239,7 @@ func (b *Body) encode() []byte {
 	head := wire.AppendBytes(wire.AppendInt([]byte{flags}, b.seriesShards), b.region)
 	head = b.own.append(binary.AppendUvarint(head, b.groups), b.window != nil)
 	head = append(appendMarks(b.live.append(head, b.window != nil), b.marks), optional...)
-	encoded := wire.AppendBytes(nil, b.appendTenure(head))
-	if b.window != nil {
-		return b.window.Append(encoded)
-	}
-	return b.period.Append(encoded)
+	return wire.AppendBytes(nil, b.appendTenure(head))
 }
 
 func (a account) append(b []byte, ofWindow bool) []byte {

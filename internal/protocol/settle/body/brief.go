@@ -68,7 +68,7 @@ func isBriefOnly(row settle.Row) bool {
 func (f Figures) Lacking(rows []settle.Row, metrics, labels []string) []int {
 	named, bytes, omitted := summary.Named(metrics), 0, make([]summary.Details, len(rows))
 	for i, row := range rows {
-		size := len(row.Body)
+		size := row.Size()
 		if brief, rest := settle.CutBrief(row.Body); brief != nil && len(rest) == 0 {
 			size, omitted[i], _ = readBrief(brief)
 		}
@@ -111,7 +111,7 @@ func (f Figures) leadingView(rows []settle.Row, omitted []summary.Details, metri
 		switch {
 		case row.Level == leading:
 			leaders = append(leaders, omitted[i])
-		case omitted[i] == nil && len(row.Body) >= heavyBytes:
+		case omitted[i] == nil && row.Size() >= heavyBytes:
 			return leading, false
 		default:
 			b, err := f.decode(row, selection{metrics: metrics})

@@ -10,9 +10,6 @@ import (
 	"peerstat/internal/protocol/settle"
 )
 
-// batchBytes is how much is decoded before it is added up, which bounds a sum's memory. Counters take twenty times as much decoded.
-const batchBytes = 256 << 10
-
 // sweepBytes is how much memory a minute's live answers take before they are added up.
 const sweepBytes = 3 << 20
 
@@ -20,41 +17,6 @@ const sweepBytes = 3 << 20
 type Figures struct {
 	Epochs clock.Epochs
 	Turns  *Turns
-}
-
-// Three or four rows of over pairBytes in all are added two at a time. Each full row takes about 17 MB while their series are folded.
-const pairBytes = 1 << 20
-
-var errNoRows = errors.New("there are no rows to add up")
-
-// fold adds up rows in batches. It calls add with the bodies of each, and then with those sums, so no reading is pruned more than a few times.
-func fold(rows []settle.Row, read func(settle.Row) (*Body, error), add func(parts []*Body) (*Body, error)) (*Body, error) {
-	const fanIn = 4
-	size := 1
-	switch bytes := bytesOf(rows); {
-	case bytes > pairBytes && len(rows) > 2 && len(rows) <= fanIn:
-		size = 2
-	case bytes > batchBytes:
-		size = (len(rows) + fanIn - 1) / fanIn
-	}
-	var parts []*Body
-	for batch := range slices.Chunk(rows, size) {
-		var part *Body
-		var err error
-		if len(batch) > 1 {
-			part, err = fold(batch, read, add)
-		} else {
-			part, err = read(batch[0])
-		}
-		if err != nil {
-			return nil, err
-		}
-		parts = append(parts, part)
-	}
-	if parts == nil {
-		return nil, errNoRows
-	}
-	return add(parts)
 }
 
 func encode(b *Body, err error) ([]byte, error) {
@@ -69,6 +31,9 @@ type selection struct {
 	metrics, labels []string
 	// byQuarter is set if they are to be added to an hour.
 	byQuarter bool
+	// shards and few are as in summary.Wanted.
+	shards []int
+	few    bool
 }
 
 // allOf selects all of some rows of one period.
@@ -86,9 +51,16 @@ var errMisplaced = errors.New("its figures are not those of its period")
 
 // decode returns a row's body, or a *settle.MalformedError.
 func (f Figures) decode(row settle.Row, wanted selection) (*Body, error) {
+	row, err := f.Turns.load(row)
+	if err != nil {
+		return nil, err
+	}
 	first, last := f.span(row.Within())
 	isCut := row.Cut != settle.Cut{}
-	b, err := decode(row.Body, summary.Wanted{Names: wanted.metrics, Quarters: wanted.byQuarter || isCut})
+	b, err := decode(row.Body, summary.Wanted{Names: wanted.metrics, Quarters: wanted.byQuarter || isCut, Shards: wanted.shards, Few: wanted.few})
+	if errors.Is(err, summary.ErrManyMetrics) {
+		return nil, err
+	}
 	if err != nil || !b.liesIn(first, last) || b.period == nil && row.Span <= settle.Minute && row.Level != settle.History {
 		return nil, &settle.MalformedError{Key: row.Key, Cause: cmp.Or(err, errMisplaced)}
 	}
@@ -125,8 +97,16 @@ func (b *Body) liesIn(first, last int64) bool {
 // Add implements settle.Figures.
 func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
+	return encodeSum(rows, allOf(rows), func(wanted selection) (*Body, error) { return f.add(rows, wanted) })
+}
+
+func (f Figures) add(rows []settle.Row, wanted selection) (*Body, error) {
+	add := summary.AddClusters
+	if rows[0].Level == settle.Process { // Several may be of one node.
+		add = summary.AddPeriods
+	}
 	sum, err := fold(rows, func(row settle.Row) (*Body, error) {
-		b, err := f.decode(row, allOf(rows))
+		b, err := f.decode(row, wanted)
 		if err != nil {
 			return nil, err
 		}
@@ -136,20 +116,15 @@ func (f Figures) Add(rows []settle.Row) ([]byte, error) {
 			b.leaveRegion(row.ID.Region)
 		}
 		return b, nil
-	}, func(parts []*Body) (*Body, error) {
-		if rows[0].Level == settle.Process { // Several may be of one node.
-			return Sum(parts...)
-		}
-		return sumWith(summary.AddClusters, parts)
-	})
+	}, wanted.adding(add))
 	var arrears *Body
 	if err == nil && rows[0].Level == settle.Process {
 		arrears, err = f.arrears(rows)
 	}
 	if arrears != nil {
-		sum, err = Sum(sum, arrears)
+		return Sum(sum, arrears)
 	}
-	return encode(sum, err)
+	return sum, err
 }
 
 // leaveRegion readies a body of one region, which must not be shared yet, to be added to those of others.
@@ -175,16 +150,6 @@ func (f Figures) Reopen(encoded []byte, after int64) []byte {
 
 // groupBits is how many leading bits of their hash the regions of a group share.
 const groupBits = 6
-
-// Split implements settle.Figures.
-func (f Figures) Split(encoded []byte) (parts [settle.MetricShards][]byte, err error) {
-	defer f.Turns.Take(len(encoded))()
-	b, err := Decode(encoded)
-	if err != nil {
-		return parts, err
-	}
-	return b.Split()
-}
 
 // Split is Figures.Split for a body that is not encoded.
 func (b *Body) Split() (parts [settle.MetricShards][]byte, err error) {
@@ -216,8 +181,9 @@ func (f Figures) Join(rows []settle.Row) ([]byte, error) {
 
 func (f Figures) joinPeriods(rows []settle.Row, wanted selection) ([]byte, error) {
 	defer f.Turns.Take(bytesOf(rows))()
-	return encode(fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, wanted) },
-		func(parts []*Body) (*Body, error) { return sumWith(summary.JoinPeriods, parts) }))
+	return encodeSum(rows, wanted, func(wanted selection) (*Body, error) {
+		return fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, wanted) }, wanted.adding(summary.JoinPeriods))
+	})
 }
 
 // addBookings decodes and adds up some rows of one source and period.
@@ -225,7 +191,7 @@ func (f Figures) addBookings(rows []settle.Row, wanted selection) (*Body, error)
 	if len(rows) == 1 {
 		return f.decode(rows[0], wanted)
 	}
-	return fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, wanted) }, func(parts []*Body) (*Body, error) { return Sum(parts...) })
+	return fold(rows, func(row settle.Row) (*Body, error) { return f.decode(row, wanted) }, wanted.adding(summary.AddPeriods))
 }
 
 // Over implements settle.Figures.
@@ -264,7 +230,7 @@ func (f Figures) bestOver(periods [][]settle.Row, asked selection) ([]byte, erro
 	rivals := map[settle.Key][]settle.Row{}
 	var largest []settle.Row
 	for _, rows := range periods {
-		row := slices.MaxFunc(rows, func(a, b settle.Row) int { return len(a.Body) - len(b.Body) })
+		row := slices.MaxFunc(rows, func(a, b settle.Row) int { return a.Size() - b.Size() })
 		if !row.IsSubtotal() {
 			row.Period = row.Within()
 		}
@@ -274,7 +240,7 @@ func (f Figures) bestOver(periods [][]settle.Row, asked selection) ([]byte, erro
 	return f.over(largest, bytesOf(largest), asked.labels, func(row settle.Row) (*Body, error) {
 		defer f.Turns.Take(bytesOf(rivals[row.Key]))()
 		if row.IsSubtotal() {
-			return f.closed(rivals[row.Key], selection{wanted.metrics, wanted.labels, asked.byQuarter})
+			return f.closed(rivals[row.Key], selection{metrics: wanted.metrics, labels: wanted.labels, byQuarter: asked.byQuarter})
 		}
 		best, err := f.best(rivals[row.Key], asked.metrics, asked.labels)
 		if err != nil {
