@@ -164,6 +164,7 @@ func (n *Node) putLive(m madeTotal, headline *total.Total, bytes int, read func(
 			return
 		}
 		var bodies [settle.MetricShards][]byte
+		weight := uint64(max(s.Counted, 1)) // The summary can then go before briefs are made.
 		if m.lane == engine.Headline {
 			bodies, _ = body.Live(s, expected).Split()
 		} else {
@@ -171,7 +172,7 @@ func (n *Node) putLive(m madeTotal, headline *total.Total, bytes int, read func(
 		}
 		for metricShard, b := range bodies {
 			if key.MetricShard = uint8(metricShard); b != nil {
-				rows = append(rows, settle.Row{Key: key, Weight: uint64(max(s.Counted, 1)), Body: body.WithBrief(b)})
+				rows = append(rows, settle.Row{Key: key, Weight: weight, Body: body.WithBrief(b)})
 			}
 		}
 	}, func() {

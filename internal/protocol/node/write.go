@@ -135,6 +135,8 @@ const noRoom = "this node's disk takes nothing, and its memory has no room for m
 
 const backlogged = "this node is still adding up earlier dated writes: send this one again in a moment"
 
+const behind = "this node is still adding up the series of earlier epochs: send this again in a moment, and check its CPU"
+
 // HasBacklog reports whether dated writes come faster than the node adds them up.
 func (n *Node) HasBacklog() bool {
 	isLong, _ := n.book.Backlog()
@@ -187,6 +189,9 @@ func (n *Node) takeLive(now clock.Time, w *Write) (Outcome, error) {
 	if reason == "" && n.time.MayMisdate(now) {
 		reason = "this node's clock has moved away from a peer's, by whose time another epoch is open: check NTP"
 	}
+	if reason == "" && !w.NoReceipt && f.page.IsBehind() {
+		reason = behind
+	}
 	if reason != "" {
 		f.spoiled = f.spoiled || n.calendar.counts(open) // The node may yet join and be counted, but without these.
 		return Outcome{Receipt: Receipt{Epoch: open, Reason: reason}}, n.passOver(now, w)
@@ -195,6 +200,7 @@ func (n *Node) takeLive(now clock.Time, w *Write) (Outcome, error) {
 		return Outcome{}, err
 	}
 	f.confirm(now)
+	f.page.Holds(f.readings.Held())
 	f.fed = f.fed || slices.ContainsFunc(w.Batches, (*summary.Batch).MayHaveReadings)
 	return Outcome{Receipt: Receipt{Epoch: open, Counted: true}, Ticket: f.page.Log(&w.Write)}, nil
 }

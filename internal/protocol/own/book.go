@@ -87,6 +87,8 @@ type Book struct {
 	rows []*row
 	// lateBytes is what the open pages of late writes hold, and backlog what the closed ones do.
 	lateBytes, backlog int
+	// waiting is what the readings of the other pages hold, until those are in their rows.
+	waiting int
 	// lateNames are those of the late writes that were taken in the hour namedIn.
 	lateNames summary.DatedNames
 	namedIn   settle.Period
@@ -304,7 +306,7 @@ func (b *Book) addPages() bool {
 		var rows []settle.Row
 		for _, a := range additions {
 			for _, p := range a.closed {
-				b.backlog, p.entries = b.backlog-p.bytes, nil
+				b.backlog, b.waiting, p.entries = b.backlog-p.bytes, b.waiting-p.held, nil
 			}
 			if a.encoded != nil {
 				rows = append(rows, settle.Row{Key: a.key, Weight: a.closed[len(a.closed)-1].weight, Body: a.encoded})
@@ -358,11 +360,13 @@ func (b *Book) saveIndexes() {
 func (r *row) add(pages []*Page, epoch time.Duration, turns *body.Turns) []byte {
 	bytes := r.bytes
 	for _, p := range pages {
-		bytes += p.bytes
+		bytes += p.bytes + p.held/20 // Series take about that much less encoded.
 	}
 	defer turns.Take(bytes)()
 	for _, p := range pages {
-		r.figures = body.Marked(sum(r.figures, body.Unawaited(p.figures(), p.unawaited)), p.epoch, p.marks)
+		more := body.Unawaited(p.figures(), p.unawaited)
+		p.figures = nil // It keeps the epoch's readings.
+		r.figures = body.Marked(sum(r.figures, more), p.epoch, p.marks)
 		if p.tenure.Disk != 0 && (r.figures != nil || p.tenure.Ended || p.claims != nil) {
 			r.figures = body.Signed(r.figures, p.tenure, p.claims...)
 		}

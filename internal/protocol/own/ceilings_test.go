@@ -98,3 +98,17 @@ func TestALoggedWriteThatOverflowsFlagsItsMetrics(t *testing.T) {
 		t.Errorf("the counter is %+v", m)
 	}
 }
+
+func TestWritesAreTurnedAwayWhileHeavyEpochsWaitForTheirRow(t *testing.T) {
+	h := newHost(t)
+	for epoch, isBehind := range []bool{false, false, true} {
+		h.write(count(1), own.Feeder{})
+		if h.page.Holds(1 << 30); h.page.IsBehind() != isBehind {
+			t.Errorf("after %d epochs that have not been added up, it is behind: %v", epoch, !isBehind)
+		}
+		h.close()
+	}
+	if h.settle(); h.page.IsBehind() || h.total() != 3 {
+		t.Errorf("afterwards replicas have %d of 3, and it is behind: %v", h.total(), h.page.IsBehind())
+	}
+}

@@ -14,6 +14,8 @@ const (
 	maxLateBytes = 4 << 20
 	// Closed pages wait in memory to be added up. Past slowBacklog of them receipts wait too, and past maxBacklog late writes are turned away.
 	slowBacklog, maxBacklog = maxLateBytes, 4 * maxLateBytes
+	// maxWaiting is the memory of closed epochs' readings that may wait to be added to their rows.
+	maxWaiting = 96 << 20
 	// maxLateWrites ends a late row. Each adds at most summary.MaxObservations, so no sum of a row's pages overflows.
 	maxLateWrites = summary.MaxNodes / 2
 )
@@ -32,6 +34,8 @@ type Page struct {
 	entries [][]byte
 	// bytes is the memory that those take.
 	bytes int
+	// held is the memory of the readings of any other page.
+	held int
 	// unawaited counts the page's undated writes that windows may not have waited for.
 	unawaited int
 	marks     []body.Mark
@@ -88,6 +92,15 @@ func (p *Page) Log(w *Write) wal.Ticket {
 	}
 	return p.ticket
 }
+
+// Holds notes how much memory the epoch's readings take. They wait from the close until the page is in its row.
+func (p *Page) Holds(bytes int) {
+	bytes = min(bytes, maxWaiting) // To add up one epoch is not to be behind.
+	p.book.waiting, p.held = p.book.waiting+bytes-p.held, bytes
+}
+
+// IsBehind reports whether so much of the epochs before this one waits to be added to their rows that writes must be turned away for now.
+func (p *Page) IsBehind() bool { return p.book.waiting-p.held > maxWaiting }
 
 func (p *Page) hasWrites() bool { return p.ticket.Written != nil }
 

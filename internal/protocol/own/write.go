@@ -92,6 +92,8 @@ type replay struct {
 	region  string
 	epochs  []*replayed
 	figures *body.Body
+	// counted are the epochs whose entries are in figures, and count the process there.
+	counted []int64
 	// hourOf has the length of epochs if the row is an hour, whose quarters are told apart. Otherwise it is zero.
 	hourOf clock.Epochs
 }
@@ -130,10 +132,26 @@ func (p *replay) add(e entry) {
 			break // Late writes can take a total past what one summary holds.
 		}
 	}
+	if p.held() > replayBytes {
+		p.end()
+	}
+	if slices.Contains(p.counted, e.epoch) {
+		e.place = body.Place{}
+	}
 	r := &replayed{Readings: summary.Readings{Unlimited: true}, epoch: e.epoch, place: e.place}
 	if p.epochs = append(p.epochs, r); r.add(e) != nil { // be262857 did not check input that has no receipt.
 		_ = r.Add(&summary.Batch{Missing: summary.Keys(e.Batches), Lost: true})
 	}
+}
+
+// replayBytes is the memory that a replay's earlier epochs may take before they are added up.
+const replayBytes = 16 << 20
+
+func (p *replay) held() (bytes int) {
+	for _, r := range p.epochs {
+		bytes += r.Held()
+	}
+	return bytes
 }
 
 // lose says that an epoch lacks some writes, which may have been of any metric.
@@ -153,7 +171,7 @@ func (p *replay) end() *body.Body {
 		if leaf := r.Freeze(p.origin); r.place.Expected == 0 {
 			parts = append(parts, body.Amending(body.Uncounted(leaf, p.region), r.writes, p.source))
 		} else {
-			leaf.Stopping, leaf.Incomplete, r.place.Region = 0, 1, p.region
+			leaf.Stopping, leaf.Incomplete, r.place.Region, p.counted = 0, 1, p.region, append(p.counted, r.epoch)
 			parts = append(parts, body.Unawaited(body.Counted(leaf, r.place).Covering(p.origin.ID.Range()), r.unawaited))
 		}
 		if last := &parts[len(parts)-1]; p.hourOf.Length > 0 {
