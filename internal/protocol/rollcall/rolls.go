@@ -161,9 +161,15 @@ func (t *tie) doubtShared() {
 }
 
 // spokenOf returns a node of each roster shard whose roll a peer is taken to have by the end of the round.
+// A child that has only passed some of it on unread does not.
 func (t *tie) spokenOf() (nodes roll.Book) {
 	for _, page := range slices.Concat(t.belief.knows, t.belief.holds) {
 		nodes.Add(page.Region, page.Roll)
+	}
+	for unread := range t.belief.unread {
+		if region := unread.rosterShard.First().Region; !t.isMate() {
+			nodes.Set(region, nodes.Of(region).Minus(nodes.Of(region).Within(unread.rosterShard)))
+		}
 	}
 	return nodes
 }

@@ -33,7 +33,9 @@ func (r *round) packRosterShards(t *tie, region uint32, nodes roll.Roll) (packed
 		rosterShard := ident.ID{Region: region, Node: uint64(nodes[0])}.Prefix(r.rosterShardDepth(region))
 		keys, last := nodes.Within(rosterShard), base.Within(rosterShard)
 		nodes = nodes[len(keys):]
-		if len(keys) >= leastPacked && len(last) > 0 && !rosterShard.Has(t.ID) && len(t.spokeOf.Of(region).Within(rosterShard)) == 0 {
+		// A peer that carries the shard is told its few other keys, or it would lack the next epoch's base too.
+		carries := rosterShard.Has(t.ID) || 2*len(t.offered.Of(region).Within(rosterShard)) >= len(last)
+		if len(keys) >= leastPacked && !carries && len(t.spokeOf.Of(region).Within(rosterShard)) == 0 {
 			packed, rosterShards = append(packed, keys...), append(rosterShards, &rosterShardRoll{rosterShard, keys.Append(nil, roll.Bases{Last: []roll.Roll{last}})})
 		}
 	}
