@@ -218,9 +218,10 @@ func (e *Endpoint) linkRate(link *Budget) rate {
 	return r
 }
 
-// refund gives a healthy node's link back a datagram that has been acknowledged.
-func (e *Endpoint) refund(link *Budget) {
-	if link != nil && e.Punctual() && !e.Starved() {
+// refund gives a healthy node's link back a datagram that has been acknowledged. Any node's gets back that of a Timely message.
+// The root decides how many of those there are, and the earlier ones must not leave the last without a try.
+func (e *Endpoint) refund(t *Transfer) {
+	if link := t.payer; link != nil && (t.timely || e.Punctual() && !e.Starved()) {
 		every := e.linkRate(link).every
 		link.bucket -= bucket(every)
 	}

@@ -38,3 +38,15 @@ func TestATimelyMessageKeepsToItsBudgetAndThenGoesWithAnAcknowledgement(t *testi
 		t.Errorf("it sent %d more datagrams; acknowledged: %t", n.datagramsFrom(n.a), transfer.Acked())
 	}
 }
+
+func TestAcknowledgedTimelyMessagesLeaveAStarvedLinkItsBudget(t *testing.T) {
+	n := newNetwork(t, ipv4)
+	n.warm(n.b)
+	n.starve(time.Second, 3)
+	for revision := range 2 * linkRates.starved.burst {
+		transfer := n.a.Tell(&Channel{Peer: n.b.self}, &n.budget, KindTotal, n.message(100), Timely, n.now.Mono+15*time.Second)
+		if n.run(200 * ms); !transfer.Acked() {
+			t.Fatalf("revision %d waits", revision)
+		}
+	}
+}

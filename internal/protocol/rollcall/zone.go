@@ -183,6 +183,7 @@ func (z *zonePlan) add(epoch int64, established summary.Names, carrier link.Peer
 	if whole, err := adder.Subtotal(); err == nil {
 		far := slices.ContainsFunc(z.parts, func(p *part) bool { return p.far })
 		z.result = &part{head: whole.Head, encoded: whole.Append(nil), far: far, summands: z.parts, zone: &zone{z.pages, carrier}}
+		z.result.latecomers = !slices.ContainsFunc(z.parts, (*part).hasPrompt)
 	}
 }
 
