@@ -14,6 +14,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -170,8 +171,11 @@ func Apply(patch []byte, limit int, bases ...[]byte) ([]byte, error) {
 		columns[i] = wire.NewReader(column)
 	}
 	literalLengths, runLengths, jumps, literals := columns[0], columns[1], columns[2], columns[3]
-	target, ends, n := make([]byte, 0, length), make([]int64, len(bases)), int64(len(bases))
-	for {
+	target, ends, n := []byte{}, make([]int64, len(bases)), int64(len(bases))
+	if runLengths.Len() == 0 {
+		target = literals.Rest()
+	}
+	for target = slices.Grow(target, max(length-len(target), 0)); ; {
 		target = append(target, literals.Take(literalLengths.Int(min(length-len(target), literals.Len())))...)
 		if runLengths.Len() == 0 || n == 0 {
 			break
@@ -187,5 +191,5 @@ func Apply(patch []byte, limit int, bases ...[]byte) ([]byte, error) {
 	if len(target) != length || xxhash.Sum64(target) != hash {
 		return nil, ErrMismatch
 	}
-	return target, nil
+	return slices.Clip(target), nil
 }

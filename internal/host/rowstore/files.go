@@ -26,6 +26,8 @@ import (
 //	key:     the period's start (8) | settle.Key
 //	weights: weight | the body's length | CRC (4)
 //	bodies:  weight | body | CRC (4)
+//
+// A large body is followed by spacers, which are in no index.
 var weights, bodies = []byte("weights"), []byte("bodies")
 
 const suffix = ".rows"
@@ -271,6 +273,22 @@ func editsOf(rows []*settle.Row) (edits []edit) {
 			data.value = seal(k, append(data.value, row.Body...))
 		}
 		edits = append(edits, index, data)
+		if row.Weight == 0 || costOf(len(row.Body)) > largeCost {
+			edits = append(edits, spacers(k, row.Weight > 0)...)
+		}
+	}
+	return edits
+}
+
+// spacers returns the edits that put or delete the keys which follow a large body, and which no row has. bbolt rewrites a leaf
+// whole, and splits none of under five keys, so without them each write of a large row would write three of its neighbours again.
+func spacers(key []byte, puts bool) (edits []edit) {
+	for i := range byte(4) {
+		e := edit{bucket: bodies, key: append(slices.Clip(key), i)}
+		if puts {
+			e.value = []byte{0}
+		}
+		edits = append(edits, e)
 	}
 	return edits
 }

@@ -54,7 +54,6 @@ func (s *Store) listFiles() (failure error) {
 		delete(s.journaled, key)
 		s.charge(key, costOf(size))
 	})
-	s.isListed.Store(s.unlisted == nil && s.journal != nil)
 	return failure
 }
 
@@ -79,6 +78,5 @@ func (s *Store) reopenJournal() error {
 	if s.journal = j; j != nil && j.isSigned {
 		s.signs.Store(true)
 	}
-	s.isListed.Store(s.unlisted == nil && s.journal != nil)
 	return failure
 }

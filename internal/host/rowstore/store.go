@@ -3,7 +3,7 @@
 // Changes wait in memory, and one goroutine writes them within seconds, so a disk that is slow to sync holds up nobody.
 // They go to a short journal first (journal.go). From there rows move to bbolt files,
 // one for each day and kind of row (files.go). Damage then costs one file at most, and
-// the room of a day that has expired goes back to the disk.
+// the room of a day that has expired goes back to the disk. Large minutes that would not fit are packed (packing.go).
 package rowstore
 
 import (
@@ -36,6 +36,7 @@ var ErrBehind = fmt.Errorf("%d MiB of rows are waiting for the disk, so further 
 // Store is a settle.Store in a folder. It is safe for concurrent use.
 type Store struct {
 	files   *files
+	packs   *packs
 	ceiling int64
 	report  func(error)
 	// writing is held while changes are written, so that they reach the disk in order.
@@ -71,13 +72,14 @@ type Store struct {
 	// behind lasts until a write succeeds. Otherwise a node with a full disk would be a replica again as soon as it had given its rows away.
 	behind  bool
 	dropped settle.Dropped
+	packing
 }
 
 // Open reads the keys of the rows in a folder, which need not exist. The rows may take ceiling bytes there.
 // Report is told of every failure, and given nil whenever all changes are on disk. It must not block.
 func Open(dir string, ceiling int64, report func(error)) *Store {
 	s := &Store{
-		files: newFiles(dir), ceiling: ceiling, report: report,
+		files: newFiles(dir), packs: newPacks(dir), ceiling: ceiling, report: report,
 		found: map[settle.Key]uint64{}, costs: map[uint64]uint32{}, unwritten: changes{},
 	}
 	journaled, unread := changes{}, s.nameFiles()
@@ -97,6 +99,9 @@ func Open(dir string, ceiling int64, report func(error)) *Store {
 			delete(s.found, key)
 			s.charge(key, 0)
 		}
+	}
+	if err := s.listPacks(); err != nil {
+		report(err)
 	}
 	return s
 }
@@ -194,38 +199,61 @@ func (s *Store) writeIn(wait time.Duration) *time.Timer {
 	return time.AfterFunc(wait, func() {
 		s.writing.Lock()
 		defer s.writing.Unlock()
-		s.writeAgain(s.write(false))
+		s.putNextAgain()
+		failure := s.write(false)
+		if s.advanceQueue() && failure == nil { // Only the files give back the room of the rows that are now packed.
+			failure = s.write(true)
+		}
+		s.writeAgain(failure)
 	})
 }
 
-// Get implements settle.Store.
-func (s *Store) Get(key settle.Key) (settle.Row, error) {
+// locate returns a row if it is in memory, or else its label if it is packed.
+func (s *Store) locate(key settle.Key) (row *settle.Row, l label, isHeld bool) {
 	s.mu.Lock()
-	row, held := cmp.Or(s.unwritten[key], s.journaled[key]), s.costs[hashOf(key)] != 0
-	s.mu.Unlock()
-	if !held {
+	defer s.mu.Unlock()
+	if row = s.unwritten[key]; row == nil {
+		if l = s.labels[key]; l.pack == nil {
+			row = s.journaled[key]
+		}
+	}
+	return row, l, s.costs[hashOf(key)] != 0
+}
+
+// Get implements settle.Store.
+func (s *Store) Get(key settle.Key) (found settle.Row, err error) {
+	row, l, isHeld := s.locate(key)
+	switch {
+	case !isHeld:
 		return settle.Row{}, settle.ErrNoRow
-	}
-	if row != nil {
+	case row != nil:
 		return *row, nil
+	case l.pack != nil:
+		found = settle.Row{Key: key, Weight: l.weight}
+		found.Body, err = s.packs.get(l.pack)
+	default:
+		found, err = s.files.get(key)
 	}
-	found, err := s.files.get(key)
-	if err != nil {
-		s.report(err)
+	if err == nil {
+		return found, nil
 	}
-	if errors.Is(err, ErrDamaged) {
+	if _, now, _ := s.locate(key); now != l { // It has been packed, or its pack replaced.
+		return s.Get(key)
+	}
+	if s.report(err); errors.Is(err, ErrDamaged) {
 		err = settle.ErrNoRow
 	}
-	return found, err
+	return settle.Row{}, err
 }
 
 // Peek implements settle.Store.
 func (s *Store) Peek(key settle.Key, bytes int) settle.Row {
-	s.mu.Lock()
-	row := cmp.Or(s.unwritten[key], s.journaled[key])
-	s.mu.Unlock()
+	row, l, _ := s.locate(key)
 	if row != nil {
 		return *row
+	}
+	if l.pack != nil {
+		return settle.Row{Key: key, Weight: l.weight, Body: s.packs.brief(l.pack)}
 	}
 	found, err := s.files.peek(key, bytes)
 	if err != nil {
@@ -254,6 +282,14 @@ func (s *Store) Capacity() int64 { return s.ceiling }
 
 // Size implements settle.Store.
 func (s *Store) Size(key settle.Key) int64 {
+	if _, l, _ := s.locate(key); l.pack != nil {
+		return int64(costOf(l.length))
+	}
+	return s.Cost(key)
+}
+
+// Cost implements settle.Store.
+func (s *Store) Cost(key settle.Key) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return int64(s.costs[hashOf(key)])
@@ -263,7 +299,7 @@ func (s *Store) Size(key settle.Key) int64 {
 func (s *Store) Excess() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.cost - s.ceiling
+	return s.cost + s.unlabelled - s.ceiling
 }
 
 // Sync returns once all changes so far are in the files, or some have failed.
@@ -304,6 +340,8 @@ func (s *Store) writeAgain(failure error) {
 	switch s.due, s.gathering = false, nil; {
 	case failure != nil:
 		s.writeIn(retryAfter)
+	case len(s.queue) > 0:
+		s.writeIn(packGap)
 	case len(s.unwritten) > 0:
 		s.writeIn(writeAfter)
 	default:
@@ -313,7 +351,7 @@ func (s *Store) writeAgain(failure error) {
 
 // write saves the changes so far, in the journal if they fit and may. Its caller holds writing, and only it changes journaled.
 func (s *Store) write(toFiles bool) (failure error) {
-	unread := errors.Join(s.nameFiles(), s.listFiles(), s.reopenJournal())
+	unread := errors.Join(s.nameFiles(), s.listFiles(), s.reopenJournal(), s.listPacks())
 	if s.journal == nil { // Its older rows would undo those written now.
 		s.report(unread)
 		return unread
@@ -326,24 +364,34 @@ func (s *Store) write(toFiles bool) (failure error) {
 		return nil
 	}
 	unread = errors.Join(unread, s.saveDropped()) // A full disk must not hold up the deletions that would make room.
-	left, toFiles := s.journaled, toFiles || len(saved) > 0 && !s.journal.add(saved)
+	rest, unpacked := s.packSome(saved)
+	left, toFiles := s.journaled, toFiles || len(rest) > 0 && !s.journal.add(rest)
 	if toFiles {
-		left, failure = s.moveToFiles(saved)
+		left, failure = s.moveToFiles(rest)
 	}
+	failure = errors.Join(failure, unpacked)
 	if signs && failure == nil {
 		s.journal.sign()
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.journaled = left; !toFiles {
-		maps.Copy(s.journaled, saved)
+		maps.Copy(s.journaled, rest)
 	}
-	for key, row := range saved {
+	for key, written := range rest {
+		row := saved[key]
+		if written == row { // It has not been packed.
+			s.unlabel(key)
+		}
 		if s.unwritten[key] == row {
 			s.waiting -= memoryOf(row)
 			delete(s.unwritten, key)
 		}
 	}
+	s.unlabelled = s.packs.unlabelled
+	s.mu.Unlock()
+	unread = errors.Join(unread, s.packs.sweep())
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.report(errors.Join(unread, failure)); failure == nil {
 		s.written, s.waitingSince, s.behind = changed, began, s.waiting >= behindBytes
 	}

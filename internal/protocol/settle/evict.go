@@ -2,8 +2,10 @@ package settle
 
 import (
 	"encoding/binary"
+	"maps"
 	"math/bits"
 	"slices"
+	"sync"
 	"time"
 
 	"peerstat/internal/base/wire"
@@ -254,7 +256,7 @@ func (s *Service) measure(evictions []eviction) *usage {
 	var all int64
 	for _, e := range s.entries {
 		if !slices.ContainsFunc(evictions, func(ev eviction) bool { return ev.pool == nil && s.takes(ev, e) }) {
-			size := s.Store.Size(e.Key)
+			size := s.Store.Cost(e.Key)
 			used[e.class()], all = used[e.class()]+size, all+size
 		}
 	}
@@ -274,7 +276,7 @@ func (s *Service) makeRoom() {
 		return
 	}
 	var used *usage
-	evictions, left := s.evictions(), maxEvictions
+	evictions, left, isPacking := s.evictions(), maxEvictions, sync.OnceValue(s.packMinutes)
 	if s.Now.Mono >= s.room.measureAt {
 		s.measure(evictions)
 	}
@@ -288,6 +290,9 @@ func (s *Service) makeRoom() {
 					break
 				}
 			}
+			if ev.pool == minutePool && isPacking() {
+				return
+			}
 			oldest := s.oldestSpare(ev)
 			if oldest == never {
 				break
@@ -297,6 +302,17 @@ func (s *Service) makeRoom() {
 			}
 		}
 	}
+}
+
+// packMinutes reports whether the store is making room by packing them.
+func (s *Service) packMinutes() bool {
+	keys := slices.SortedFunc(maps.Keys(s.subtotals.held), Key.Compare)
+	for _, e := range s.entries {
+		if e.Span <= Minute {
+			keys = append(keys, e.Key)
+		}
+	}
+	return s.Store.Pack(keys)
 }
 
 // isSpare reports whether an eviction may take a row. The node's own must be on a peer first, unless it has none.
@@ -345,7 +361,7 @@ func (s *Service) evict(ev eviction, floor int64, used *usage) bool {
 				return false
 			}
 			if s.room.evicted++; used != nil {
-				used[e.class()] -= s.Store.Size(e.Key)
+				used[e.class()] -= s.Store.Cost(e.Key)
 			}
 			return true
 		})

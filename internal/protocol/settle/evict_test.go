@@ -49,6 +49,8 @@ func (s hoursAreSmall) Size(key Key) int64 {
 	return s.Memory.Size(key)
 }
 
+func (s hoursAreSmall) Cost(key Key) int64 { return s.Size(key) }
+
 func (s hoursAreSmall) Excess() int64 {
 	bytes := -s.Ceiling
 	for key := range s.rows {

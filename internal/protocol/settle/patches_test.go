@@ -25,7 +25,7 @@ type labelled struct {
 }
 
 func (l labelled) bare(rows []Row) []Row {
-	rows = slices.Clone(rows)
+	rows = loaded(rows)
 	for i := range rows {
 		rows[i].Body = bytes.TrimPrefix(rows[i].Body, l.labels)
 	}
@@ -214,5 +214,32 @@ func TestALargeRowLeavesThoughItsReplicasHaveJustFailed(t *testing.T) {
 	f.run(4600 * time.Millisecond)
 	if !slices.ContainsFunc(f.up(), func(o *testNode) bool { return o != n && o.store.rows[row.Key].Weight == row.Weight }) {
 		t.Error("it is on its node alone")
+	}
+}
+
+// packingStore makes room by packing, as long as it is asked to.
+type packingStore struct {
+	*Memory
+	asked *int
+}
+
+func (p packingStore) Pack([]Key) bool {
+	if *p.asked++; *p.asked == 3 {
+		p.Ceiling = 0
+	}
+	return true
+}
+
+func TestAFullStoreEvictsNoRecentMinuteWhileItPacksThem(t *testing.T) {
+	f, asked := newFleet(t, 1, 1), 0
+	n := f.nodes[0]
+	n.service.Store = packingStore{n.store, &asked}
+	if f.epochs(60); asked > 0 {
+		t.Fatal("a store with room has been asked to pack")
+	}
+	n.store.Ceiling = n.store.bytes / 4
+	f.run(healsWithin)
+	if n.expect(nil); n.service.Status().Evicted > 0 {
+		t.Errorf("%d rows were evicted", n.service.Status().Evicted)
 	}
 }

@@ -14,7 +14,7 @@ func (s *Service) Reach() time.Duration {
 	var used usage
 	for _, e := range s.entries {
 		if class := e.class(); e.Period == hour || slices.Contains(minutePool.classes, class) && e.End() > recent {
-			used[class] += s.Store.Size(e.Key)
+			used[class] += s.Store.Cost(e.Key)
 		}
 	}
 	perHour, room := used.of(historyPool.classes...), s.Store.Capacity()

@@ -31,7 +31,7 @@ type Store interface {
 	// Get returns the last row put with a key. If that is lost or damaged it returns ErrNoRow, and peers send it again.
 	// After any other error the row is still held.
 	Get(Key) (Row, error)
-	// Peek returns at least the first bytes of a row's body, or fewer if the row has no more or cannot be read. They may be damaged.
+	// Peek returns at least the first bytes of a row's body, or fewer if the row has no more or cannot be read, or if its brief ends there. They may be damaged.
 	Peek(key Key, bytes int) Row
 	// Saved reports whether the last row put with a key is on disk. A store with no disk has nothing to wait for.
 	Saved(Key) bool
@@ -48,8 +48,11 @@ type Store interface {
 	Excess() int64
 	// Capacity returns that ceiling.
 	Capacity() int64
-	// Size returns how much of it a row takes.
+	// Cost returns how much of it a row takes. Size is what it would take if it were not packed, which is no less than its length.
+	Cost(Key) int64
 	Size(Key) int64
+	// Pack has the store keep the large ones of some minutes in less room, if it can. It reports whether it is still doing so.
+	Pack([]Key) bool
 }
 
 // Lag is how far a store's disk is behind its Puts.
@@ -170,6 +173,12 @@ func (m *Memory) Size(key Key) int64 {
 	defer m.mu.Unlock()
 	return int64(len(m.rows[key].Body))
 }
+
+// Cost implements Store.
+func (m *Memory) Cost(key Key) int64 { return m.Size(key) }
+
+// Pack implements Store.
+func (*Memory) Pack([]Key) bool { return false }
 
 // Excess implements Store.
 func (m *Memory) Excess() int64 {

@@ -37,6 +37,7 @@ func (h *heavyLoad) weighDown(n *testNode) {
 type heavyStore struct{ *Memory }
 
 func (heavyStore) Size(Key) int64 { return 1 << 20 }
+func (heavyStore) Cost(Key) int64 { return 1 << 20 }
 
 type metered struct {
 	writes
