@@ -22,14 +22,19 @@ func (f *Figures) addRegions(ask WindowAsk, fleet summary.Census, parts map[uint
 		regions[id], names[id] = cmp.Or(regions[id], new(Region)), cmp.Or(names[id], name, known.names[id])
 		return regions[id]
 	}
+	// If every epoch counts all that it expects, a region that is not in some of them had yet to begin, or was retired.
+	lacksNobody := !f.Partial && slices.ContainsFunc(slices.Collect(maps.Values(f.Lowest)), func(c summary.Coverage) bool { return 0 < c.Expected && c.Expected <= c.Whole })
 	for id := range parts {
 		w, err := summary.JoinWindows(ask.First, ask.Last, parts[id]...)
 		if err != nil {
 			return err
 		}
 		r := regionOf(id, "")
-		isAbsent[id], w = w.Unheard < w.Epochs, w.Within(fleet) // If it counts no node, one has said that it sat out.
-		r.Counted, r.Expected, r.MostExpected = w.Counted, w.Expected, w.MostExpected
+		isAbsent[id] = w.Unheard < w.Epochs // If it counts no node, one has said that it sat out.
+		if !lacksNobody || !w.CountsNodes() || w.Filled > 0 {
+			w = w.Within(fleet)
+		}
+		r.Counted, r.Expected, r.MostExpected, r.Lowest = w.Counted, w.Expected, w.MostExpected, w.Lowest()
 		r.Figures = series.Figures{Summaries: w.Summaries(ident.ID{Region: id}.Prefix(ident.RegionDepth)), Selected: ask.Metrics}
 	}
 	expected := map[uint32]total.Region{}

@@ -16,7 +16,7 @@ func countsOthers(e recall.Entry, lane engine.Lane) bool { return e.Version(lane
 
 // sums returns a segment's figures in a lane, for the fleet and for each of some regions.
 // A window takes a metric from its series shard in all epochs if it must in any, so for a window the shard is given the headline's figures.
-func (s *segment) sums(lane engine.Lane, regions map[ident.Prefix]bool, keep func(summary.Key) bool, window bool) ([]*summary.Summary, error) {
+func (s *segment) sums(lane engine.Lane, regions map[ident.Prefix]int, keep func(summary.Key) bool, window bool) ([]*summary.Summary, error) {
 	e := s.entry
 	sums, err := s.own(lane, within(e, lane, keep))
 	if err != nil {

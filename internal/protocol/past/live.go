@@ -132,7 +132,8 @@ func lowestRows(entries []recall.Entry) (rows []Region) {
 func (r Result) ByRegion(metrics []string) []Region {
 	rows := slices.DeleteFunc(lowestRows(r.Entries), func(row Region) bool { return row.Name == total.Rest })
 	for i, row := range rows {
-		rows[i].Figures = series.Figures{Summaries: r.Regions[ident.RegionOf(row.Name)], Selected: metrics}
+		id := ident.RegionOf(row.Name)
+		rows[i].Figures, rows[i].Lowest = series.Figures{Summaries: r.Regions[id], Selected: metrics}, r.lowest[id]
 	}
 	return rows
 }

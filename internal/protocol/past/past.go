@@ -124,6 +124,8 @@ type Result struct {
 	Summaries []*summary.Summary
 	// Regions are the same for each region, by its id.
 	Regions map[uint32][]*summary.Summary
+	// lowest has, for each region whose size has changed, its metrics' lowest coverage in the epochs that have them.
+	lowest map[uint32]map[summary.Key]summary.Coverage
 	// only is the ask's labels, if the series were so many that the others have been left out.
 	only []string
 	// substituted is set if some series shard is not the total that the node ended on. A later read may find that one.

@@ -25,9 +25,45 @@ func regionsOf(entries []recall.Entry) map[ident.Prefix]bool {
 	return listed
 }
 
+// expectedIn returns how many nodes an epoch expects in each of some regions. Those that it does not list are left out only if it lacks no node.
+func expectedIn(e recall.Entry, regions map[ident.Prefix]bool) map[ident.Prefix]int {
+	expected, shown := map[ident.Prefix]int{}, e.Expecting(e.Least)
+	for region := range regions {
+		if e.Counted < shown.Expected {
+			expected[region] = 0
+		}
+	}
+	for _, row := range shown.Listed() {
+		if region := recall.RegionPrefix(row.Name); regions[region] && row.Expected+row.Counted > 0 {
+			expected[region] = max(row.Expected, row.Counted)
+		}
+	}
+	return expected
+}
+
+// resizedIn returns an empty map for each region of which the entries expect different numbers.
+func resizedIn(entries []recall.Entry) map[uint32]map[summary.Key]summary.Coverage {
+	resized := map[uint32]map[summary.Key]summary.Coverage{}
+	for _, row := range lowestRows(entries) {
+		if row.Expected < row.MostExpected {
+			resized[ident.RegionOf(row.Name)] = map[summary.Key]summary.Coverage{}
+		}
+	}
+	return resized
+}
+
+// noteCoverage is told of each sum of one epoch and lane.
+func (r Result) noteCoverage(sum *summary.Summary, expected int) {
+	lowest := r.lowest[sum.Prefix.First().Region]
+	for i := 0; lowest != nil && sum.Prefix != ident.Fleet && i < len(sum.Metrics); i++ {
+		m := &sum.Metrics[i]
+		lowest[m.Key] = lowest[m.Key].Lower(summary.Coverage{Whole: m.Whole(), Expected: max(expected, m.Whole(), 1)})
+	}
+}
+
 // withAbsent adds to the sums of one epoch and lane an empty one for each region that has none.
 // So a region has a share of every lane, and in a window its lowest epoch may be one of no node.
-func withAbsent(sums []*summary.Summary, epoch int64, regions map[ident.Prefix]bool) []*summary.Summary {
+func withAbsent(sums []*summary.Summary, epoch int64, regions map[ident.Prefix]int) []*summary.Summary {
 	absent := maps.Clone(regions)
 	for _, s := range sums {
 		delete(absent, s.Prefix)
@@ -55,6 +91,12 @@ func (r Result) settleRegions(listed map[ident.Prefix]bool) error {
 				shares[i] = shares[i].Select(inShard)
 			}
 		}
+	}
+	for region, lowest := range r.lowest {
+		maps.DeleteFunc(lowest, func(k summary.Key, _ summary.Coverage) bool { // Some epoch may lack the metric.
+			m, _ := (series.Figures{Summaries: r.Regions[region]}).Metric(k.Kind, k.Name)
+			return m == nil || m.Whole() == 0
+		})
 	}
 	for whole := range (series.Figures{Summaries: r.Summaries}).Metrics() {
 		rest := amountOf(whole)

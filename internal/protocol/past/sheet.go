@@ -103,7 +103,7 @@ func (c piece) liveSheet(ask WindowAsk) sheet {
 	for _, r := range f.ByRegion {
 		id := ident.RegionOf(r.Name)
 		census.Counted, census.Expected, census.MostExpected = r.Counted, r.Expected, r.MostExpected
-		s.regions[id], s.names[id] = ask.coarsen(summary.WindowOf(census, nil, r.Figures.Summaries...)), r.Name
+		s.regions[id], s.names[id] = ask.coarsen(summary.WindowOf(census, r.Lowest, r.Figures.Summaries...)), r.Name
 	}
 	return s
 }

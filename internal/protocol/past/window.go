@@ -92,6 +92,8 @@ type Region struct {
 	Figures series.Figures
 	// MostExpected is the most nodes that any of the epochs expected there.
 	MostExpected int
+	// Lowest is as in Window.
+	Lowest map[summary.Key]summary.Coverage
 	// Unnamed is set if neither its rows nor the node know its name, so that its id stands for that.
 	Unnamed bool
 }

@@ -9,6 +9,7 @@ import (
 	"peerstat/api"
 	"peerstat/internal/figures/query"
 	"peerstat/internal/figures/summary"
+	"peerstat/internal/protocol/node"
 	"peerstat/internal/protocol/series"
 )
 
@@ -96,9 +97,9 @@ func (e expectation) shareOf(m *summary.Metric) summary.Coverage {
 	return summary.Coverage{Whole: m.Whole(), Expected: e.nodes}
 }
 
-// within returns the expectation of a part of the fleet, which expected least in the epoch that counted the fewest, and at most most.
-// The part's lowest epoch is not kept. But where a metric had the fewest writers, the part lacked no more of them than the fleet ever did.
-func (e expectation) within(fleet, part series.Figures, least, most int) expectation {
+// within returns the expectation of some regions together, which expected least in the epoch that counted the fewest, and at most most.
+// Their lowest epoch is no lower than that of any one of them. And where a metric had the fewest writers, they lacked no more than the fleet ever did.
+func (e expectation) within(fleet, part series.Figures, least, most int, regions ...node.RegionFigures) expectation {
 	of := expectation{nodes: most}
 	if least >= most {
 		return of
@@ -108,7 +109,14 @@ func (e expectation) within(fleet, part series.Figures, least, most int) expecta
 		if all, _ := fleet.Metric(m.Kind, m.Name); all != nil {
 			share := e.shareOf(all)
 			lacking := (share.Expected - share.Whole) * e.nodes / max(share.Expected, 1)
-			of.lowest[m.Key] = summary.Coverage{Whole: m.Whole(), Expected: min(max(m.Whole()+lacking, least), most)}
+			bound := summary.Coverage{Whole: m.Whole(), Expected: min(max(m.Whole()+lacking, least), most)}
+			var own summary.Coverage
+			for _, r := range regions {
+				own = own.Lower(cmp.Or(r.Lowest[m.Key], summary.Coverage{Expected: 1}))
+			}
+			if of.lowest[m.Key] = bound; coverage(own.Whole, own.Expected) > coverage(bound.Whole, bound.Expected) {
+				of.lowest[m.Key] = own
+			}
 		}
 	}
 	return of

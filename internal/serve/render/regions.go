@@ -74,7 +74,11 @@ func (v *Verdict) narrow(r agent.Result, q query.Query) (reason string) {
 		})
 	}
 	v.figures = series.Figures{Summaries: lanes, Selected: v.figures.Selected}
-	v.of = v.ofFleet.within(v.fleet, v.figures, v.Counts.Expected, v.of.nodes)
+	known := v.regions
+	if v.unplaced > 0 { // No region's lowest epoch allows for those.
+		known = nil
+	}
+	v.of = v.ofFleet.within(v.fleet, v.figures, v.Counts.Expected, v.of.nodes, known...)
 
 	whom := lanes[0]
 	v.Counts.Feeding, v.Counts.Incomplete = &whom.Feeding, whom.Incomplete

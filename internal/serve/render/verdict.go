@@ -127,7 +127,7 @@ func mostExpected(r node.RegionFigures) int { return max(r.Expected, r.MostExpec
 
 // expectedIn returns what the coverage of a region's metrics is a share of.
 func (v *Verdict) expectedIn(r node.RegionFigures) expectation {
-	return v.ofFleet.within(v.fleet, r.Figures, r.Expected, mostExpected(r))
+	return v.ofFleet.within(v.fleet, r.Figures, r.Expected, mostExpected(r), r)
 }
 
 // shortRegion says which of the chosen regions is partial, or returns "". A small one can be cut off while the fleet is converged.

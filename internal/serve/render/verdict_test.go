@@ -17,7 +17,6 @@ import (
 	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/node"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 var oneRequest = &summary.Batch{Counters: map[string]uint64{"requests": 1}}
@@ -112,15 +111,16 @@ func TestARegionThatChangedSizeLacksNoMoreThanTheFleetDid(t *testing.T) {
 }
 
 func TestARegionThatChangedSizeIsNotBlamedForAnothersGap(t *testing.T) {
-	known.Bug(t, "A safe window by region can be refused after a region changed size", "3 of 4 expected", func(t *testing.T) {
+	for whole, refusal := range map[int]string{6: "", 5: "5 of 6"} {
 		r := scaledIn(t, 6, 1)
 		r.Regions[0].Figures.Summaries = []*summary.Summary{fleetOf(t, 1, 39, oneRequest)}
+		r.Regions[1].Lowest = map[summary.Key]summary.Coverage{{Kind: summary.Counter, Name: "requests"}: {Whole: whole, Expected: 6}}
 		q, err := query.Parse(`safe=true&metric=requests&by=region`, "safe")
 		testtool.Must(t, err)
-		if why := Judge(r.Result, q).Refusal; why != "" {
-			t.Error(why)
+		if why := Judge(r.Result, q).Refusal; (why == "") != (refusal == "") || !strings.Contains(why, refusal) {
+			t.Errorf("it is refused with %q, want %q", why, refusal)
 		}
-	})
+	}
 }
 
 func TestAWindowsMissingEpochsCountAgainstItsLeastCoverage(t *testing.T) {
