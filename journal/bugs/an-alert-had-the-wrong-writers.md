@@ -10,4 +10,4 @@
 
 **Cost.** A rule with matchers selects its series twice. An alert on readings that are seldom written ends only in an epoch with as many writers as it had, or after the hour. So does one whose matched series end for good. A note has one more flag, which earlier releases pass over.
 
-**Still open.** Writers are not told apart by labels that a rule only groups by, and they are counted and not named. So one that joins in the epoch of a hang can hide it.
+[A later fix](writers-that-seemed-replaced.md) tells groups apart, and allows for a join in the epoch of a hang.

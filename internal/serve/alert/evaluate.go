@@ -69,7 +69,8 @@ func (e *evaluation) outcomeOf(ctx context.Context, r *rule, converged bool) (o 
 		Short:  promquery.Short(e.notes) || r.reach.needsConverged() && promquery.Partial(e.notes),
 		Patchy: promquery.Patchy(e.notes),
 	}
-	o.Writers = r.writersIn(promquery.WritersIn(e.notes))
+	writers := promquery.WritersIn(e.notes)
+	o.Writers, o.OwnGroup, o.AllGroups = r.writersBy(writers.Of), r.writersBy(writers.OfGroup), r.writersBy(writers.OfGroups)
 	if o.Holds, err = e.alertsOf(ctx, r, samples, now.Add(-r.Offset)); err != nil {
 		return o, err
 	}
@@ -78,10 +79,10 @@ func (e *evaluation) outcomeOf(ctx context.Context, r *rule, converged bool) (o 
 	return o, err
 }
 
-// writersIn returns what counts the writers of each of a rule's alerts. The labels that the rule sets say nothing of those.
-func (r *rule) writersIn(all promquery.Writers) func(map[string]string) state.Writers {
+// writersBy returns what counts the writers of each of a rule's alerts. The labels that the rule sets say nothing of those.
+func (r *rule) writersBy(count func(valueOf func(string) string) (int, int, int)) func(map[string]string) state.Writers {
 	return func(alert map[string]string) (w state.Writers) {
-		w.Metrics, w.Newest, w.Most = all.Of(func(label string) string {
+		w.Metrics, w.Newest, w.Most = count(func(label string) string {
 			if _, isSet := r.Labels[label]; isSet {
 				return ""
 			}

@@ -9,7 +9,6 @@ import (
 
 	"peerstat/internal/figures/summary"
 	"peerstat/internal/testtool"
-	"peerstat/internal/testtool/known"
 )
 
 // wantWriters checks the writers of a rule's series with some labels: those of the newest epoch, and the most.
@@ -63,7 +62,12 @@ func TestANodeThatLeftWithinARulesRangeIsNoSilentWriter(t *testing.T) {
 }
 
 func TestAGroupOfAMetricHasItsOwnWriters(t *testing.T) {
-	known.Bug(t, "An alert can end when its writer hangs, if others seem to take its place", "has 2 of 2 writers", func(t *testing.T) {
-		newScript(t, dbHangsInSin).wantWriters(`max by (service) (max_over_time(peerstat_fleet_max{metric="ms"}[2m]))`, "1 of 2", "service", "db")
-	})
+	_, notes, err := NewLive(newScript(t, dbHangsInSin).view).Instant(t.Context(), `max by (service) (max_over_time(peerstat_fleet_max{metric="ms"}[2m]))`, now)
+	testtool.Must(t, err)
+	for service, want := range map[string]string{"db": "1 of 2", "web": "2 of 2", "": "0 of 0"} {
+		_, newest, most := WritersIn(notes).OfGroup(labels.FromStrings("service", service).Get)
+		if got := fmt.Sprint(newest, " of ", most); got != want {
+			t.Errorf("%q has %s writers, want %s", service, got, want)
+		}
+	}
 }

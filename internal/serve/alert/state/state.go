@@ -42,6 +42,10 @@ type Alert struct {
 	Writers int `json:",omitzero"`
 	// Silenced is set if some of them were silent when the rule was last evaluated, and it did not hold.
 	Silenced bool `json:",omitzero"`
+	// Group is the most writers that its own group of series had at Seen, and Groups the most that all groups have had together.
+	// Lacking is how many of the first are silent, and have not moved to another group, as in a deploy.
+	// Group falls to 0 once any is back, since its writers then come and go, as those of a rare route do.
+	Group, Groups, Lacking int `json:",omitzero"`
 	// Receivers must be told what was so at Due. Told has the last epoch of which each was.
 	Due  int64            `json:",omitzero"`
 	Told map[uint32]int64 `json:",omitempty"`
@@ -129,33 +133,54 @@ type Outcome struct {
 	Short, Blind, Failed bool
 	// Patchy says that some of the counted nodes have lost input. In some fleets that is always so.
 	Patchy bool
-	// Writers, unless it is nil, counts those of an alert with some labels.
-	Writers func(labels map[string]string) Writers
+	// Writers, unless it is nil, counts those of an alert with some labels. If the rule groups by its writers' labels,
+	// OwnGroup counts those of the alert's group, and AllGroups adds up those of each.
+	Writers, OwnGroup, AllGroups func(labels map[string]string) Writers
 }
 
 // Writers adds up the nodes that reported each of so many metrics, apart from counters: in the newest epoch that a rule
 // has read, and in the one that had the most.
 type Writers struct{ Metrics, Newest, Most int }
 
-func writersOf(a *Alert, outcomes []Outcome) (all Writers) {
-	for _, o := range outcomes {
-		if o.Writers != nil {
-			w := o.Writers(a.Labels)
-			all = Writers{all.Metrics + w.Metrics, all.Newest + w.Newest, all.Most + w.Most}
-		}
+func (w *Writers) add(count func(map[string]string) Writers, a *Alert) {
+	if count != nil {
+		more := count(a.Labels)
+		*w = Writers{w.Metrics + more.Metrics, w.Newest + more.Newest, w.Most + more.Most}
 	}
-	return all
 }
 
-// lacks reports whether a hundredth of an alert's writers are silent, now that so many nodes are counted.
-func (a *Alert) lacks(w Writers, nodes int) bool {
-	want := a.Writers
+func writersOf(a *Alert, outcomes []Outcome) (all, group, groups Writers) {
+	for _, o := range outcomes {
+		all.add(o.Writers, a)
+		group.add(o.OwnGroup, a)
+		groups.add(o.AllGroups, a)
+	}
+	return all, group, groups
+}
+
+// silentOf returns how many are silent of the writers that an alert had, now that so many nodes are counted. Under a hundredth count as none.
+func (a *Alert) silentOf(had int, w Writers, nodes int) int {
+	want := had
 	if joined := nodes - a.Nodes; joined < 0 { // Nodes that have gone count as lost, unless they were retired.
 		want += joined * max(w.Metrics, 1)
-	} else if a.Silenced { // Newcomers do not stand in for the silent.
-		want += joined * a.Writers / max(a.Nodes, 1)
+	} else if a.Silenced || a.Lapsed == 0 { // Newcomers do not stand in for the silent.
+		want += joined * had / max(a.Nodes, 1)
 	}
-	return w.Newest < want && 100*(want-w.Newest) >= min(a.Writers, a.Nodes)
+	if 100*(want-w.Newest) < min(had, a.Nodes) {
+		return 0
+	}
+	return want - w.Newest
+}
+
+// countWriters takes those of an evaluation in which the rule did not hold.
+func (a *Alert) countWriters(outcomes []Outcome, nodes int) {
+	all, group, groups := writersOf(a, outcomes)
+	if lacking := min(a.silentOf(a.Group, group, nodes), max(a.Groups+min(nodes-a.Nodes, 0)-groups.Newest, 0)); lacking < a.Lacking {
+		a.Group, a.Lacking = 0, 0
+	} else {
+		a.Lacking = lacking
+	}
+	a.Silenced = a.Lacking > 0 || a.silentOf(a.Writers, all, nodes) > 0
 }
 
 // Apply takes the outcomes of all the rules that have one id. Their alerts go on while any of them would keep them.
@@ -178,8 +203,9 @@ func (s *State) Apply(rule uint32, side Side, outcomes ...Outcome) {
 	}
 	for key, a := range s.Open {
 		if holding[key] != nil {
-			most := writersOf(a, outcomes).Most
-			a.Writers, a.Silenced = min(most, cmp.Or(a.Writers, most)+1+most/100), false
+			w, group, groups := writersOf(a, outcomes)
+			a.Writers, a.Silenced = min(w.Most, cmp.Or(a.Writers, w.Most)+1+w.Most/100), false
+			a.Group, a.Groups, a.Lacking = group.Most, max(a.Groups, groups.Newest), 0
 		}
 		switch {
 		case holding[key] != nil && a.Fired == 0 && len(outcomes) > 1:
@@ -187,7 +213,7 @@ func (s *State) Apply(rule uint32, side Side, outcomes ...Outcome) {
 		case holding[key] != nil:
 			a.Since = nil
 		case a.Rule == rule && !all.Failed:
-			a.Silenced = a.lacks(writersOf(a, outcomes), side.Nodes)
+			a.countWriters(outcomes, side.Nodes)
 			s.lapse(key, a, all, side)
 		}
 	}
@@ -294,11 +320,11 @@ func (s *State) Merge(other *State) (knewMore bool) {
 			mine.Active, mine.Fired, mine.LeastCut = min(mine.Active, theirs.Active), min(mine.Fired, theirs.Fired), min(mine.LeastCut, theirs.LeastCut)
 			if theirs.Seen > mine.Seen {
 				mine.Seen, mine.Lapsed, mine.Nodes, mine.Missing, mine.Sight = theirs.Seen, theirs.Lapsed, theirs.Nodes, theirs.Missing, theirs.Sight
-				mine.Writers, mine.Silenced = theirs.Writers, theirs.Silenced
+				mine.Writers, mine.Silenced, mine.Group, mine.Lacking = theirs.Writers, theirs.Silenced, theirs.Group, theirs.Lacking
 			} else if theirs.Seen == mine.Seen && other.Epoch > s.Epoch {
-				mine.Silenced = theirs.Silenced
+				mine.Silenced, mine.Group, mine.Lacking = theirs.Silenced, theirs.Group, theirs.Lacking
 			}
-			mine.Due, mine.MostNodes = max(mine.Due, theirs.Due), max(mine.MostNodes, theirs.MostNodes)
+			mine.Due, mine.MostNodes, mine.Groups = max(mine.Due, theirs.Due), max(mine.MostNodes, theirs.MostNodes), max(mine.Groups, theirs.Groups)
 			mine.Patchy = mine.Patchy && theirs.Patchy
 			mine.hear(theirs)
 		}

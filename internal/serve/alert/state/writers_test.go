@@ -15,18 +15,20 @@ func TestAnAlertOutlastsTheSilenceOfItsWriters(t *testing.T) {
 		epochs []epoch
 		fires  bool
 	}{
-		"the slow node recovers":           {[]epoch{{true, 4, 4}, {false, 4, 4}}, false},
-		"its writer hangs":                 {[]epoch{{true, 4, 4}, {false, 4, 3}, {false, 4, 3}}, true},
-		"all writers hang":                 {[]epoch{{true, 4, 4}, {false, 4, 0}}, true},
-		"its writer is back, and is quick": {[]epoch{{true, 4, 4}, {false, 4, 3}, {false, 4, 4}}, false},
-		"it hangs after another has":       {[]epoch{{true, 4, 4}, {true, 4, 3}, {true, 4, 4}, {false, 4, 3}}, true},
-		"its node is retired":              {[]epoch{{true, 4, 4}, {false, 3, 3}}, false},
-		"only some nodes ever write":       {[]epoch{{true, 9, 2}, {false, 9, 2}}, false},
-		"nodes without writers join":       {[]epoch{{true, 4, 4}, {false, 9, 4}}, false},
-		"a writer joins during the hang":   {[]epoch{{true, 5, 5}, {false, 5, 4}, {false, 6, 4}, {false, 6, 5}}, true},
-		"it is back after such a join":     {[]epoch{{true, 5, 5}, {false, 5, 4}, {false, 6, 5}, {false, 6, 6}}, false},
-		"it hangs after another has left":  {[]epoch{{true, 5, 5}, {true, 4, 4}, {false, 4, 3}}, true},
-		"one epoch had unusually many":     {[]epoch{{true, 900, 500}, {true, 900, 560}, {false, 900, 505}}, false},
+		"the slow node recovers":            {[]epoch{{true, 4, 4}, {false, 4, 4}}, false},
+		"its writer hangs":                  {[]epoch{{true, 4, 4}, {false, 4, 3}, {false, 4, 3}}, true},
+		"all writers hang":                  {[]epoch{{true, 4, 4}, {false, 4, 0}}, true},
+		"its writer is back, and is quick":  {[]epoch{{true, 4, 4}, {false, 4, 3}, {false, 4, 4}}, false},
+		"it hangs after another has":        {[]epoch{{true, 4, 4}, {true, 4, 3}, {true, 4, 4}, {false, 4, 3}}, true},
+		"its node is retired":               {[]epoch{{true, 4, 4}, {false, 3, 3}}, false},
+		"only some nodes ever write":        {[]epoch{{true, 9, 2}, {false, 9, 2}}, false},
+		"nodes without writers have joined": {[]epoch{{true, 4, 4}, {true, 9, 4}, {false, 9, 4}}, false},
+		"a writer joins as it hangs":        {[]epoch{{true, 5, 5}, {false, 6, 5}}, true},
+		"newcomers write an epoch later":    {[]epoch{{true, 4, 4}, {false, 9, 4}, {false, 9, 9}}, false},
+		"a writer joins during the hang":    {[]epoch{{true, 5, 5}, {false, 5, 4}, {false, 6, 4}, {false, 6, 5}}, true},
+		"it is back after such a join":      {[]epoch{{true, 5, 5}, {false, 5, 4}, {false, 6, 5}, {false, 6, 6}}, false},
+		"it hangs after another has left":   {[]epoch{{true, 5, 5}, {true, 4, 4}, {false, 4, 3}}, true},
+		"one epoch had unusually many":      {[]epoch{{true, 900, 500}, {true, 900, 560}, {false, 900, 505}}, false},
 	} {
 		s := New()
 		for _, e := range c.epochs {
@@ -65,13 +67,45 @@ func TestEachAlertOfARuleIsHeldForItsOwnWriters(t *testing.T) {
 	}
 }
 
-func TestAWriterThatJoinsAsAnotherHangsDoesNotEndItsAlert(t *testing.T) {
-	known.Bug(t, "An alert can end when its writer hangs, if others seem to take its place", "it is resolved", func(t *testing.T) {
-		s, o := New(), Outcome{Every: 1, Holds: []*Alert{{}}, Writers: func(map[string]string) Writers { return Writers{1, 5, 5} }}
-		for _, nodes := range []int{5, 6} {
+func TestAnAlertOfAGroupOutlastsTheSilenceOfItsOwnWriters(t *testing.T) {
+	// All four nodes write the metric throughout. The rule holds only in the first epoch.
+	type epoch struct{ own, all int }
+	for name, c := range map[string]struct {
+		epochs []epoch
+		fires  bool
+	}{
+		"it recovers":                   {[]epoch{{2, 6}, {2, 6}}, false},
+		"one of its writers hangs":      {[]epoch{{2, 6}, {1, 5}, {1, 5}}, true},
+		"its only writer hangs":         {[]epoch{{1, 5}, {0, 4}, {0, 4}}, true},
+		"another group's writer hangs":  {[]epoch{{2, 6}, {2, 5}}, false},
+		"its writer gets another label": {[]epoch{{1, 5}, {0, 4}, {0, 5}}, false},
+		"its writers come and go":       {[]epoch{{4, 8}, {1, 5}, {2, 6}}, false},
+	} {
+		s := New()
+		for i, e := range c.epochs {
+			of := func(n int) func(map[string]string) Writers {
+				return func(map[string]string) Writers { return Writers{1, n, n} }
+			}
+			o := Outcome{Every: 1, Writers: of(4), OwnGroup: of(e.own), AllGroups: of(e.all)}
+			if s.Epoch++; i == 0 {
+				o.Holds = []*Alert{{}}
+			}
+			s.Apply(1, Side{Nodes: 4, Expected: 4, DoubtFor: 360, Lost: func(int64, int64) int { return 0 }}, o)
+		}
+		if fires := len(s.Open) > 0; fires != c.fires {
+			t.Errorf("if %s, the alert fires: %v", name, fires)
+		}
+	}
+}
+
+func TestAHangAmongFewWritersDoesNotEndItsAlertAsTheFleetChanges(t *testing.T) {
+	known.Bug(t, "An alert can end when its writer hangs just as the fleet changes size", "it is resolved", func(t *testing.T) {
+		s, holds := New(), []*Alert{{}}
+		for _, e := range []struct{ nodes, writers int }{{9, 2}, {8, 1}} {
 			s.Epoch++
-			s.Apply(1, Side{Nodes: nodes, Expected: nodes, DoubtFor: 360, Lost: func(int64, int64) int { return 0 }}, o)
-			o.Holds = nil
+			o := Outcome{Every: 1, Holds: holds, Writers: func(map[string]string) Writers { return Writers{1, e.writers, e.writers} }}
+			s.Apply(1, Side{Nodes: e.nodes, Expected: e.nodes, DoubtFor: 360, Lost: func(int64, int64) int { return 0 }}, o)
+			holds = nil
 		}
 		if len(s.Ended) > 0 {
 			t.Error("it is resolved")
