@@ -33,3 +33,19 @@ It narrows the fault and does not close it. And unless another came in the last 
 3. A read that most of the set has not confirmed since it began is not final, and such a result is not shared.
 
 The flag can be a trailing field of format 5. Older agents would go on giving unconfirmed finals.
+
+## A second attempt: new dated writes keep their time open
+
+[This patch](confirmed-reads-lease.patch) of four lines needs no round trip. A new sum of dated writes is not final for two epochs, by when a side that lacks it knows that it is apart.
+We ran the first 81 cuts of that test, and then read one minute each second on a healthy fleet of nine, while writes were dated to it.
+
+| | Without it | With it |
+| --- | --- | --- |
+| Cuts in which a final figure fell | 4 | 0 |
+| Final reads of 180, with a dated write each 60 s | 175 | 117 |
+| With one each 20 s | 155 | 11 |
+| With one each 10 s | 134 | 0 |
+
+**Decision.** Neither is used. The second closes the fault in those cuts, but a trickle of late events would keep yesterday open for six days on a healthy fleet, and the manual says that dated writes hold up no window.
+The stale figure lacks only dated writes of the last seconds, which a final window may lack on any node, and its lower `amended` tells it from the newer one. It has every awaited write.
+To give the older figure as final until the lease ends would avoid both faults, but every replica would need two versions of each dated sum, hour and day.
