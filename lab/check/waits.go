@@ -185,19 +185,56 @@ func (s settledCheck) checkWaits(who string, w Window) {
 	}
 }
 
-// hasLostHalf reports whether half of the processes that the fleet began with have ended without leaving their votes on a disk that came back.
-// If a node is gone too, that may take an operator. No cut or outage of a schedule is long enough to end a vote.
+// regainsWithin is how many calm epochs a quorum needs to admit the nodes that are back, and to end the votes of those that are not.
+const regainsWithin = 7
+
+// hasLostHalf reports whether half of the fleet's first nodes have lost their votes, with no time in between for a quorum to make up for any.
+// A vote goes with a clean stop, or with a disk that does not come back. If a node is gone too, that may take an operator.
 func (s settledCheck) hasLostHalf() bool {
-	founders, lost := 0, 0
+	founders := map[int]bool{}
+	var losses []*Process
 	for _, p := range s.rec.Processes {
-		if p.Started > s.s.Launch.To {
-			continue
-		}
-		if founders++; !diskSurvives(s.rec, p) || hasMoved(s.s, p) || slices.ContainsFunc(s.rec.Processes, func(o *Process) bool { return o.Node == p.Node && o.Quitting > 0 }) {
-			lost++
+		if p.Started <= s.s.Launch.To {
+			founders[p.Node] = true
 		}
 	}
-	return 2*lost >= founders
+	for _, p := range s.rec.Processes {
+		if founders[p.Node] && (p.Quitting > 0 || !diskSurvives(s.rec, p) || hasMoved(s.s, p)) {
+			losses = append(losses, p)
+		}
+	}
+	slices.SortFunc(losses, func(a, b *Process) int { return cmp.Compare(a.leftAt(), b.leftAt()) })
+	lost := map[int]bool{}
+	for i, p := range losses {
+		before := scenario.Span{From: p.leftAt() - regainsWithin*s.s.Epoch, To: p.leftAt()}
+		if i > 0 && losses[i-1].leftAt() < before.From && s.wasSteady(before, len(founders), lost) {
+			clear(lost)
+		}
+		if lost[p.Node] = true; 2*len(lost) >= len(founders) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Process) leftAt() time.Duration { return cmp.Or(p.Quitting, p.Ended) }
+
+// wasSteady reports whether nothing failed, started or ended in some time, and over half of a fleet ran throughout, apart from the nodes that have lost their votes.
+func (s settledCheck) wasSteady(in scenario.Span, fleet int, lost map[int]bool) bool {
+	if s.s.CPU != nil && scenario.SpikeSpan.Overlaps(in) || slices.ContainsFunc(s.s.Links, func(f scenario.LinkFault) bool { return f.During.Overlaps(in) }) {
+		return false
+	}
+	voters := 0
+	for _, p := range s.rec.Processes {
+		switch {
+		case p.Ended < in.From || p.Started >= in.To:
+		case p.Started > in.From || p.leftAt() < in.To || slices.ContainsFunc(p.Pauses, in.Overlaps):
+			return false
+		case !lost[p.Node]:
+			voters++
+		}
+	}
+	return 2*voters > fleet
 }
 
 // checkWaitsEnd tests that a window which was read after the time for healing waits for none but the nodes that are awaited.
