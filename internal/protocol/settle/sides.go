@@ -9,6 +9,7 @@ import (
 // The sides of a cut add their own dated writes to the same minutes. Until their rows have met at the foot of the tree, a sum from the
 // smaller side may be served or spread in place of one that the majority has called final. That sum covers every node, so it looks whole.
 // So a node that has been apart marks its sums as one-sided. A peer that takes them keeps the mark, and passes it on to the sums that it makes of them.
+// So it is with its live answers, which reach the history ahead of the rows that say what they add to a final minute.
 // A node that has been down or paused was a side by itself.
 //
 // A mark travels with the time that it has left. If each receiver restarted that time, steady dated writes would keep marks going round for ever.
@@ -67,7 +68,8 @@ func (s *Service) noteSide() {
 	}
 }
 
-func (k Key) isSum() bool { return Process < k.Level && k.Level < Live }
+// isSum reports whether a row adds up several nodes for the history.
+func (k Key) isSum() bool { return Process < k.Level && k.Level <= Live }
 
 // oneSidedFor returns for how much longer any of some rows is one-sided.
 func (s *Service) oneSidedFor(rows []Row) (left time.Duration) {
