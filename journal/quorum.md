@@ -24,8 +24,7 @@ A majority still sets floors, judges clocks, finds nodes silent, and lets stoppe
 | Every restart of a former voter watches for all | Built. A fleet in which some node is always restarting never turned final. |
 | A majority ages nodes out of live answers, and only windows wait | Not built. A side's lower count can win the first census after a heal, and make a false quorum. |
 
-A lease that short cannot run by the clock, or any outage would end all votes. So a voter that has been in no quorum for its lease is *dormant*. A total has their number, the age of their oldest vote, and that of the latest quorum which any of its nodes has seen. They count if those are less than a lease apart.
-Nodes that crash together have saved their votes up to a minute apart, so each takes the time from its write log.
+A lease that short cannot run by the clock, or any outage would end all votes. So a voter that is out of quorums is *dormant*, and [wakes only beside witnesses](dormant-votes.md).
 
 Pods that crash in their third epoch, one in each, still outnumbered four steady nodes. So a new node is on trial for two epochs, in which one miss ends its vote. Its peers wait for two: with one, a tester made two quorums by a single change of side. And a total that has no voter and lacks nobody admits its nodes at once, or such a fleet would never have had a quorum.
 
@@ -60,13 +59,7 @@ It lets the figures of written-off nodes change with no sign, since a live answe
 
 ## What is left
 
-Two totals make a false admission need two changes of side in a row, which is unlikely and not impossible. Votes are counted and not named, so a restored snapshot can vote twice. A tester showed three more ways to two quorums on real agents. be262857 has each too.
-
-- Nodes that were cut off for under a minute and then crashed take their votes for newer than they are. One that crashes late in an outage also ends the votes of the rest, which be262857 bore.
-- Nodes that move to the smaller side on empty disks, under their old names, tell it of no later quorum.
-- A node that crashes may have saved its roster while peers were stopped for a deploy. It now [saves again when they are back](bugs/stops-that-outlived-a-deploy.md), which leaves an epoch or two.
-
-The first two have tests in `lab/faults/quorum_known_test.go`. One death can also [cost the quorum](bugs/quorums-lost-with-one-node.md) in a mixed fleet, or at heavy loss. To save the state whenever a quorum is first missed should close the first. A proof needs numbered sets of voters. A false `forget`, or seeds that all start on empty disks, still make two quorums.
+[Dormant votes](dormant-votes.md#what-is-left) has that.
 
 ## A test that met the price
 

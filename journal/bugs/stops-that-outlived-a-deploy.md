@@ -4,10 +4,10 @@
 
 **Cause.** An agent saved early only when the fleet's size changed, and a stopped node's return does not change it. The restored roster had the three as stopped, so two were a quorum.
 
-**Fix.** The agent also saves when an epoch's last total has more nodes that run and may vote.
+**Fix.** The agent first saved at the deadline of an epoch in which more nodes ran. That could be after the next total, which admits them. Now a vote has the size of its electorate, and is saved with the first total that changes it. A restored vote [is dormant](../dormant-votes.md).
 
-**Test.** `agent.TestStateIsSavedAsSoonAsNodesAreBack`.
+**Tests.** `faults.TestAVoteIsDueToBeSavedAsSoonAsNodesAreBack`, `agent.TestStateIsSavedAsSoonAsTheVoteChanges` and `faults.TestACrashSoonAfterADeployRestoresNoStops`.
 
-**Cost.** At most one more save in an epoch in which nodes are back. A large fleet lets one node in a thousand wait for the regular save.
+**Cost.** At most one more save in an epoch in which the electorate changes. A large fleet lets one node in a thousand wait for the regular save.
 
-**What is left.** A crash before that save, an epoch or two after the return, still restores the stops. So does a save that fails. Neither has a test. To close it, a node must doubt saved stops after a crash.
+**What is left.** A disk that takes no save for over an epoch still restores the stops, as an old snapshot does.

@@ -42,21 +42,23 @@ func TestRandomSchedulesAreTrueToTheirReceipts(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	for number := *firstSchedule; number < *firstSchedule+*schedules; number++ {
-		t.Run(fmt.Sprint(number), func(t *testing.T) {
-			t.Parallel()
-			u := newTurmoil(t, number)
-			defer func() { t.Log(strings.Join(u.story, "\n")) }()
-			first := u.minuteAgo(0)
-			for range turmoilSteps {
-				u.step()
-				for _, m := range u.some(u.members(), 3) {
-					u.judge(m, u.minuteAgo(2*time.Minute))
-					u.judge(m, first+time.Duration(u.random.Int64N(int64(u.wall()-first))).Truncate(time.Minute))
-				}
-			}
-			u.wantWaitsToEnd(first, u.calmDown())
-		})
+		t.Run(fmt.Sprint(number), func(t *testing.T) { playTurmoil(t, number) })
 	}
+}
+
+func playTurmoil(t *testing.T, number uint64) {
+	t.Parallel()
+	u := newTurmoil(t, number)
+	defer func() { t.Log(strings.Join(u.story, "\n")) }()
+	first := u.minuteAgo(0)
+	for range turmoilSteps {
+		u.step()
+		for _, m := range u.some(u.members(), 3) {
+			u.judge(m, u.minuteAgo(2*time.Minute))
+			u.judge(m, first+time.Duration(u.random.Int64N(int64(u.wall()-first))).Truncate(time.Minute))
+		}
+	}
+	u.wantWaitsToEnd(first, u.calmDown())
 }
 
 func newTurmoil(t *testing.T, number uint64) *turmoil {
@@ -72,7 +74,6 @@ func newTurmoil(t *testing.T, number uint64) *turmoil {
 	u.ledger = openLedger(t, s, span(founders, len(s.Nodes)), func(_ int, cfg *node.Config) {
 		cfg.Ephemeral, cfg.ForgetAfter = u.ephemeral, settings[random.IntN(len(settings))]
 	})
-	u.signsMayLag = true
 	var names []string
 	for m, n := range s.Nodes {
 		names = append(names, fmt.Sprintf("#%d=%s/%s", m, s.RegionName(m), n.Name))

@@ -31,8 +31,6 @@ type ledger struct {
 	finals map[time.Duration]verdict
 	// idle machines take no writes.
 	idle map[int]bool
-	// signsMayLag gives a change a minute to show in amended. That is a known issue.
-	signsMayLag bool
 }
 
 type receiptKey struct {
@@ -42,11 +40,16 @@ type receiptKey struct {
 
 // openLedger starts all machines but the spare ones, and runs until the fleet has a final minute.
 func openLedger(t *testing.T, s *scenario.Scenario, spares []int, configure func(machine int, cfg *node.Config)) ledger {
+	return openLedgerWith(t, s, spares, sim.Options{Configure: configure})
+}
+
+func openLedgerWith(t *testing.T, s *scenario.Scenario, spares []int, o sim.Options) ledger {
 	for _, m := range spares {
 		s.Nodes[m].Spare = true
 	}
-	f := startWith(t, s, sim.Options{Unfed: true, Unchecked: true, Configure: configure})
-	l := ledger{&writers{fleet: f}, map[receiptKey]int{}, map[receiptKey]int{}, map[time.Duration]verdict{}, map[int]bool{}, false}
+	o.Unfed, o.Unchecked = true, true
+	f := startWith(t, s, o)
+	l := ledger{&writers{fleet: f}, map[receiptKey]int{}, map[receiptKey]int{}, map[time.Duration]verdict{}, map[int]bool{}}
 	l.until(l.midway(4))
 	l.run(2 * time.Minute)
 	return l
@@ -132,11 +135,6 @@ func (l ledger) judge(reader int, end time.Duration) (v verdict) {
 		l.t.Fatalf("too many writes: %s", where)
 	case v.final && len(v.short) > v.writtenOff:
 		l.t.Fatalf("a false final: %s", where)
-	case v.final && was && v.isSilentChangeOf(before) && l.signsMayLag:
-		l.t.Logf("a sign lags: %s", where)
-		l.run(time.Minute)
-		l.signsMayLag = false // Only in this copy, which judges again.
-		return l.judge(reader, end)
 	case v.final && was && v.isSilentChangeOf(before):
 		l.t.Fatalf("a final minute has changed with no sign: %s, after %+v", where, before)
 	}

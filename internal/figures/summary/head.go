@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 
@@ -20,10 +21,16 @@ const (
 
 const headCounts = 21
 
-// VoteAges are in epochs, and are 0 for the epoch before the summary's.
-type VoteAges struct {
-	// Lull is the age of the latest quorum that any covered node has seen, and Oldest that of the oldest vote of a dormant one.
-	Lull, Oldest int
+// Votes is what some nodes say of whether dormant votes may wake.
+type Votes struct {
+	// Blank is how many of the provisional nodes do not remember having voted.
+	Blank int
+	// Ended, unless it is 0, says that votes have ended which were cast so many epochs before the summary's, or earlier.
+	Ended int
+}
+
+func (v Votes) plus(o Votes) Votes {
+	return Votes{v.Blank + o.Blank, min(cmp.Or(v.Ended, o.Ended), cmp.Or(o.Ended, v.Ended))}
 }
 
 // hasTails is the flag of a count that is 1 if the folds' tails and the rankings follow the senders.
@@ -34,7 +41,7 @@ func (h *Head) counts(flags int) [headCounts]int {
 	return [...]int{
 		h.Counted ^ 1, h.Counted ^ h.Feeding, h.Idle, h.SeriesShards, h.Leaving, h.Incomplete, h.Stopping, h.Clones,
 		h.Epochs, int(h.Epoch - h.firstEpoch()), 0, 0, oneIf(h.Strangers), oneIf(flags&hasTails != 0), h.Awaiting, oneIf(h.Dated),
-		h.Provisional, oneIf(h.MissesPeers), h.Dormant, h.Votes.Lull, h.Votes.Oldest,
+		h.Provisional, oneIf(h.MissesPeers), h.Dormant, h.Votes.Blank, h.Votes.Ended,
 	}
 }
 
@@ -77,8 +84,8 @@ func readHead(r *wire.Reader) (h Head, flags int) {
 		h.FirstEpoch = h.Epoch - int64(c[9])
 	}
 	h.Strangers, h.Awaiting, h.Dated, h.Provisional, h.MissesPeers = c[12] != 0, c[14], c[15] != 0, c[16], c[17] != 0
-	h.Dormant, h.Votes, h.Fingerprint = c[18], VoteAges{c[19], c[20]}, r.Uint64()
-	if max(h.Counted+h.Idle, h.Clones, h.SeriesShards, h.Awaiting) > MaxNodes || max(h.Leaving, h.Stopping, h.Provisional) > h.Counted+h.Idle || h.Dormant > h.Provisional ||
+	h.Dormant, h.Votes, h.Fingerprint = c[18], Votes{c[19], c[20]}, r.Uint64()
+	if max(h.Counted+h.Idle, h.Clones, h.SeriesShards, h.Awaiting) > MaxNodes || max(h.Leaving, h.Stopping, h.Provisional+h.Dormant) > h.Counted+h.Idle || h.Votes.Blank > h.Provisional ||
 		max(h.Feeding, h.Incomplete) > h.mostNodes() || h.Epochs > min(c[9]+1, maxEpochs) {
 		r.Fail("counts contradict each other")
 	}

@@ -58,9 +58,9 @@ type Head struct {
 	Awaiting int
 	// Provisional counted nodes are new, or back from a clean stop, so nodes beyond a cut may not expect them.
 	Provisional int
-	// Dormant ones are those of them that voted before a lull in quorums. Votes has the ages that say whether they still do.
+	// Dormant counted nodes hold a vote that may have ended, since they have been out of quorums.
 	Dormant int
-	Votes   VoteAges
+	Votes   Votes
 	// MissesPeers is set if any covered node has lost its vote, as by a clean stop, and has yet to hear some node that it remembers as running.
 	MissesPeers bool
 	// Dated is set if any covered node has taken a write in the epoch that names its own time, and so is in no live answer.

@@ -28,7 +28,6 @@ func (n *Node) startBook() {
 		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last }, Leaves: func() bool { return n.exit.ForGood() },
 		IsSolitary: func() bool { return n.contacts.Alone() && n.members.IsSolitary() },
 	})
-	n.members.RanUntil(n.book.LastAttended())
 	if last := n.book.LastAttended(); n.epochs.At(n.now.Wall) < last {
 		n.standing.awaitedFrom = last + 1
 	}

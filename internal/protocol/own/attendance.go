@@ -175,6 +175,10 @@ func (b *Book) coverVacant(epoch int64) ident.Ranges {
 	a := &b.attendance
 	vacant, waits := b.host.Names.Vacant(epoch, nil)
 	uncovered, gained := earliest(a.uncovered, epoch), vacant.Minus(a.vacant)
+	if uncovered < epoch { // A newcomer may have come between the node and a neighbour that had fallen silent.
+		then, _ := b.host.Names.Vacant(uncovered, a.vacant)
+		gained = gained.Union(then.Minus(a.vacant))
+	}
 	// Nodes of other regions that cover their own first epochs only now cannot tell that this region had yet to start.
 	unborn := int64(0)
 	if a.born != 0 && b.hasJoinedOthers() {

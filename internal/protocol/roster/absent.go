@@ -217,6 +217,9 @@ func (r *Roster) Fates() (fates []Fate) {
 		if e.uncovered > 0 {
 			fates = append(fates, h.unfinished(e, f.ID, f.Counted))
 		}
+		if orphaned, ok := r.orphanedBy(e, f); ok {
+			fates = append(fates, orphaned)
+		}
 		// If each newcomer recorded a fate again, a fleet that churns would multiply its rows.
 		add := func(f Fate) {
 			if f.Last+recordedWithin >= h.firstEpoch(&own) || !h.hasWitness(f, own.key) {
@@ -251,6 +254,23 @@ func (r *Roster) Fates() (fates []Fate) {
 		add(f)
 	}
 	return fates
+}
+
+// orphanedBy returns the epochs of a silent node that are older than every running node of its shard. Nobody else covers the vacant ids around it there,
+// and it may not have done so itself, unless this node has been in quorums with it.
+func (r *Roster) orphanedBy(e *entry, f Fate) (orphaned Fate, ok bool) {
+	h := r.home
+	if !e.isSilent() && e.state != gone || e.counted > r.closeOf(r.firstDecided+recordedWithin) {
+		return f, false
+	}
+	f.Kind, f.Last = Unfinished, r.closed
+	for i := range h.entries {
+		if o := &h.entries[i]; o.state == up && !o.isSilent() {
+			f.Last = min(f.Last, h.firstEpoch(o))
+		}
+	}
+	f.Counted = max(f.Born-1, min(f.Counted-1, r.host.Epochs.At(r.host.Now.Wall-r.Recalls())))
+	return f, f.Born < f.Last && f.Counted < f.Last
 }
 
 // endedAfter returns for how many epochs the rows of a node that has stopped are awaited. Its tombstone must outlast them.

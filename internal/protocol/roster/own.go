@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	renewEpochs = 60
 	// A goodbye from a region of up to fewNodes gives its entry to peers abroad too, since none at home may stay.
 	fewNodes = 32
+	// callerLasts is for how long a process of a stopped node is remembered.
+	callerLasts = 5 * time.Minute
 )
 
 // Self is what a node says of its process.
@@ -183,8 +186,14 @@ func (r *Roster) Goodbye(to link.Peer) {
 	}
 }
 
-// Heard takes each datagram. One that a stopped node sends after any stop would be over is a new process's,
-// whose word of its start may have been lost.
+// caller is a process of a stopped node, with the time of its first datagram.
+type caller struct {
+	boot  uint32
+	since time.Duration
+}
+
+// Heard takes each datagram. One that a stopped node sends after any stop would be over is a new process's, whose word of its start may have been lost.
+// That one may be stopping in its turn, so it is only known to have been up a whole stop earlier.
 func (r *Roster) Heard(from link.Sender) {
 	const longestStop = 30 * time.Second
 	for _, h := range r.shards {
@@ -192,11 +201,24 @@ func (r *Roster) Heard(from link.Sender) {
 			continue
 		}
 		e, _ := h.get(roll.KeyOf(from.ID, true))
-		if e.hasStopped() && from.Sent > h.closeOf(h.epochOf(e.stamp))+longestStop {
-			e.state, e.stamp, e.missed, e.until, e.stop = up, millis(from.Sent), 0, 0, stop{}
+		if !e.hasStopped() {
+			continue
+		}
+		c, isKnown := r.callers[from.ID]
+		if !isKnown || c.boot != from.Boot {
+			c = caller{from.Boot, from.Sent}
+			r.callers[from.ID] = c
+		}
+		if wasUp := from.Sent - longestStop; wasUp >= c.since && wasUp > h.closeOf(h.epochOf(e.stamp)) {
+			e.state, e.stamp, e.missed, e.until, e.stop = up, millis(wasUp), 0, 0, stop{}
 			r.learn(h, []entry{e}, r.closed+1)
 		}
 	}
+}
+
+// dropCallers forgets those that have had the time to show that they run.
+func (r *Roster) dropCallers() {
+	maps.DeleteFunc(r.callers, func(_ ident.ID, c caller) bool { return (r.host.Now.Wall - c.since).Abs() > callerLasts })
 }
 
 // IsAway reports whether a node is known to have stopped, or to be missing from a majority's total.
