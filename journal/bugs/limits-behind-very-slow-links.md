@@ -10,6 +10,6 @@
 
 **The cost.** The first round of a cut can decide up to 4.8 s after its answer, if the round before had a late revision.
 
-**What is left.** In 3 of those 21 runs a key still got under 0.85 of its rate in a minute after the second. From about 2 s each way the live tree itself splits, and each part gives a new key its whole limit, as in a partition.
+**What is left.** In 3 of those 21 runs a key still got under 0.85 of its rate in a minute after the second. A cold flood can pass there for 35 s, and is then still being repaid. From about 2 s each way the live tree itself splits, and each part gives a new key its whole limit, as in a partition.
 
 **Tests.** `limit.TestLimitsHoldBehindAVerySlowLink`. `limit.TestLimitsHoldBehindALinkThatSplitsTheTree` shows what is left.

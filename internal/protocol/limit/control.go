@@ -221,7 +221,10 @@ func (r round) stepRate(e *entry, c, before count, isNew bool) {
 	if isNew {
 		e.balance = burst
 	}
-	if e.pressure > 0 && e.pressure < fewDenials { // Workers that sleep can use their rate only if it is saved up meanwhile.
+	// Workers that sleep can use their rate only if it is saved up meanwhile. A key that goes on with no denial has only calmed down.
+	floodFrom, isCalm := surge*max(refill, burst), c.denied+before.denied == 0 && c.admitted > 0 && before.admitted > 0
+	sleeps := e.pressure > 0 && e.pressure < fewDenials && !isCalm
+	if sleeps {
 		burst += refill * min(2/e.pressure, longestSleep)
 	}
 	if e.demand >= near*refill || r.Partial && e.unseen >= refill*trickle {
@@ -244,7 +247,7 @@ func (r round) stepRate(e *entry, c, before count, isNew bool) {
 		unheard = max(unheard, min(before.admitted, refill)-c.admitted)
 	case e.pressure == 0 && denied > 0 && admitted <= refill+burst/2: // The nodes' own buckets have held the key, with so many denials.
 		e.pressure = denied
-	case e.pressure == 0 || admitted > surge*max(refill, burst) || e.pressure < fewDenials && isInDebt && denied >= fewDenials: // A new flood is taken to ignore denials.
+	case e.pressure == 0 || admitted > floodFrom && (!sleeps || isInDebt) || sleeps && isInDebt && denied >= fewDenials: // A new flood is taken to ignore denials.
 		e.pressure = max(e.pressure, admitted+denied)
 	case denied > 0: // An epoch with no denial may be the gap between two pulses.
 		// Near the peak few denials say little, so the pressure rises no faster than the admissions call for.
@@ -261,7 +264,7 @@ func (r round) stepRate(e *entry, c, before count, isNew bool) {
 			e.peak = max(e.peak*eased/e.pressure, admitted+denied)
 		}
 		e.pressure = max(seen, eased)
-	case admitted == 0 && !r.Partial && (before.denied > 0 && before.denied < fewDenials || before == count{} && e.pressure < fewDenials):
+	case admitted == 0 && !r.Partial && (before.admitted > 0 && before.denied > 0 && before.denied < fewDenials || before.admitted == 0 && sleeps):
 		e.pressure = e.pressureOfSleepers(before)
 	case r.Partial && admitted == 0 && e.pass > 0: // The key is on another side, which gets this list at the heal.
 		return

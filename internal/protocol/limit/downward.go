@@ -16,7 +16,7 @@ import (
 const (
 	// A node that starts asks a peer every askGap. Once none has sent it more for catchUpWait, it decides quotas by what it has.
 	askGap, catchUpWait = 400 * time.Millisecond, 3 * time.Second
-	// ledgerWait is how long it waits from its first list, or from word of a source, which show that some node had the whole ledger.
+	// ledgerWait is how long it waits from a list, or from word of a source, which show that some node had the whole ledger.
 	// Its peers may have started with it, and have nothing more to send for a while.
 	ledgerWait = 20 * time.Second
 	// longestPause is how long a root that waits makes no list.
@@ -25,7 +25,7 @@ const (
 	overdue = 0.35
 	// maxReferrals is how many a node follows in an epoch.
 	maxReferrals = 64
-	// maxPage is about the most postings in a reply. A node that starts first gets a short one, which soon shows it that more will come.
+	// maxPage is about the most postings in a reply. The first is short, since a node may ask many peers before one shows it that more will come.
 	maxPage, firstPage = 4096, 64
 )
 
@@ -84,6 +84,8 @@ func (s *Service) enforce(l *list, isInStep bool) {
 		d.currentIn = min(max(d.currentIn, l.epoch), s.open-1)
 		s.caughtUp()
 	} else if s.list.epoch == 0 && (d.catchUpBy != 0 || s.version == 0) { // A node with no limits may be the root.
+		s.waitForLedger(s.Now.Mono + ledgerWait)
+	} else if l.epoch != 0 && d.catchUpBy != 0 && s.Now.Mono < d.waitingSince+longestPause {
 		s.waitForLedger(s.Now.Mono + ledgerWait)
 	}
 	s.list, d.isBehind, d.isInStep = l, false, isInStep
@@ -226,7 +228,7 @@ func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
 		encoded = s.list.encoded
 	}
 	most := maxPage
-	if shard == 0 && has == (rank{}) {
+	if shard == 0 {
 		most = firstPage
 	}
 	var p page

@@ -23,10 +23,16 @@ func TestAWholeFetchEndsALongWaitThoughPeersAlwaysHaveNews(t *testing.T) {
 	}
 }
 
-func TestANewAgentWaitsForAsLongAsItHearsOfASource(t *testing.T) {
+func TestANewAgentWaitsForAsLongAsItHearsOfALedger(t *testing.T) {
+	const last = longestPause - testEpoch
 	source := link.Peer{ID: ident.ID{Region: 1, Node: 2}, Addr: link.AddrOf(netip.MustParseAddrPort("10.0.0.2:7946"))}
 	for name, word := range map[string]func(s *Service) []byte{
 		"a referral": func(*Service) []byte { return wire.AppendBool(source.Append([]byte{formReferral}), true) },
+		"a list": func(s *Service) []byte {
+			s.Problem = func(string, string) {}
+			s.advance(0)
+			return append([]byte{formList, 0, 0, 0, 0, 0}, (&list{rank: rank{s.open - 1, 3}}).encode()...)
+		},
 		"a report": func(s *Service) []byte {
 			return (&report{serial: uint64(s.Now.Mono), epoch: s.Epochs.At(s.Now.Wall) - 1, takeBy: s.Now.Wall.Milliseconds(), source: &source}).encode()
 		},
@@ -34,8 +40,8 @@ func TestANewAgentWaitsForAsLongAsItHearsOfASource(t *testing.T) {
 		now, g := at(0), NewGate(testEpoch, 1)
 		never, nobody := func() bool { return false }, func() (link.Peer, bool) { return link.Peer{}, false }
 		s := NewService(Host{Epochs: clock.Epochs{Length: testEpoch}, Now: &now, Link: &link.Endpoint{}, Giver: nobody, Senior: nobody, Contact: nobody, Alone: never, Stopping: never}, g)
-		for ; now.Mono < time.Minute+ledgerWait; now = at(now.Mono + time.Second) {
-			if now.Mono <= time.Minute && now.Mono%testEpoch == 0 {
+		for ; now.Mono < last+ledgerWait; now = at(now.Mono + time.Second) {
+			if now.Mono <= last && now.Mono%testEpoch == 0 {
 				s.down.fetch.until = now.Mono + 1 // so that it sends nothing
 				testtool.Must(t, s.Handle(link.Sender{}, word(s)))
 			}

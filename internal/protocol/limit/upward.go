@@ -429,7 +429,8 @@ func (s *Service) stepRoot() time.Duration {
 	_, next.holdingsSum = ledger.checksum()
 	next.encoded = next.encode()
 	u.pile, u.versions, u.late, u.isReleased = map[Subject]*count{}, nil, 0, false
-	s.enforce(next, !s.isFetching())
+	// A root that is current stays so while it fetches a peer's news, or new agents would find no node that is.
+	s.enforce(next, !s.isFetching() || s.isCurrent())
 	s.callReplicas()
 	return clock.Never
 }
