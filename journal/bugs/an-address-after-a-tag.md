@@ -12,6 +12,8 @@ Likewise, `t,env=prod:1500:7|ms` is refused once `t,env=prod` has come with what
 
 **Cost.** A short address such as `2804:29b8::1` is refused if it is the first member with its tags. A port before an address is never taken for the tag's, since the member may be `443:2001:db8::1`, as of an id and an address.
 
+Both rules that went by earlier lines [have since been deleted](statsd-lines-judged-by-earlier-ones.md).
+
 ## What stays open
 
 A client that has only ever packed two values, of which the first looks like a port, sends the bytes of one whose tag has a port: `statsd.TestAPackedValueIsNotTakenForALastTagsPort`. A line with one value is no evidence, since `host=shop` and `host=shop:443` stand side by side in healthy input.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"net/netip"
+	"slices"
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,10 +24,8 @@ type line struct {
 	typed  bool // whether kind is known
 	rate   float64
 	packed bool
-	// mayEndName says that the first of two packed values, or the first group of a member's address, could as well end the name.
+	// mayEndName says that the first of two packed values could as well end the name.
 	mayEndName bool
-	// unpacked is the name up to the last tag's first colon, if a distribution's values may begin there.
-	unpacked []byte
 	// stem is the name without the port that ends it, if that could as well be the first of two packed values.
 	stem []byte
 	// stamp is the line's own time in Unix seconds, or zero.
@@ -105,21 +104,24 @@ func (l *line) splitMember(head []byte) bool {
 	// One group more or less makes another address, though seldom one that is in use.
 	tag := head[bytes.LastIndexByte(l.name, '=')+1 : last]
 	first, rest, _ := cut(l.values, ':')
-	_, isNumber := wholeNumber(first)
-	l.mayEndName = isNumber && isInUse(rest)
-	if isInUse(l.values) {
-		return !isInUse(tag)
+	if _, isNumber := wholeNumber(first); isNumber && isInUse(rest) {
+		return false
 	}
-	return isAddress(l.values) && !isAddress(tag) && !l.mayEndName
+	return isAddress(l.values) && !isAddress(tag) || isInUse(l.values) && !isInUse(tag)
 }
 
-// assigned has all the global IPv6 addresses that registries have handed out.
-var assigned = netip.MustParsePrefix("2000::/4")
+// hostRanges has the blocks that IANA has given to the registries, with room to grow, and then the local ones.
+var hostRanges = []netip.Prefix{
+	netip.MustParsePrefix("2000::/14"), netip.MustParsePrefix("2400::/10"), netip.MustParsePrefix("2600::/10"),
+	netip.MustParsePrefix("2800::/10"), netip.MustParsePrefix("2a00::/10"), netip.MustParsePrefix("2c00::/10"),
+	netip.MustParsePrefix("fc00::/16"), netip.MustParsePrefix("fd00::/8"), netip.MustParsePrefix("fe80::/64"),
+	netip.MustParsePrefix("::1/128"), netip.MustParsePrefix("::ffff:0:0/96"),
+}
 
 // isInUse reports whether a text is an IPv6 address of a range from which hosts have theirs.
 func isInUse(text []byte) bool {
 	a, _ := netip.ParseAddr(string(text))
-	return a.Is6() && (assigned.Contains(a) || a.IsPrivate() || a.IsLinkLocalUnicast() || a.IsLoopback() || a.Is4In6())
+	return slices.ContainsFunc(hostRanges, func(p netip.Prefix) bool { return p.Contains(a.WithZone("")) })
 }
 
 // splitAfterTag takes a line's last number for its only value. It reports false if the last tag then ends in a number that may be a value too.
@@ -133,7 +135,6 @@ func (l *line) splitAfterTag(head []byte) bool {
 		return true
 	}
 	host := value[:colon]
-	l.unpacked = l.name[:len(l.name)-len(value)+bytes.IndexByte(value, ':')]
 	_, followsNumber := number(host[bytes.LastIndexByte(host, ':')+1:])
 	return isPort(value[colon+1:]) && (!followsNumber || bytes.IndexByte(host, ':') < 0) || isAddress(value)
 }

@@ -2,7 +2,6 @@ package statsd
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 	"strconv"
 	"sync"
@@ -40,7 +39,7 @@ func newRecorder(cfg Config, sink local.Sink, seed uint64) *recorder {
 	return &recorder{
 		epochs:    clock.Epochs{Length: cfg.Epoch},
 		rounder:   newRounder(seed),
-		spellings: spellings{rules: cfg.Rules, known: lookup.New[*series](maxSpelt), names: map[summary.Key]bool{}, packed: map[uint64]bool{}},
+		spellings: spellings{rules: cfg.Rules, known: lookup.New[*series](maxSpelt), names: map[summary.Key]bool{}},
 		gauges:    gauges{signs: cfg.Signs, held: map[identity]*gauge{}},
 		w:         newWriter(sink),
 	}
@@ -91,9 +90,6 @@ func (r *recorder) take(l *line, refused *refusal, epoch int64, tooLate bool) *r
 	}
 	s := r.spellings.find(l)
 	r.rounder.epoch, r.rounder.isInexact = epoch, false
-	if l.unpacked != nil && r.spellings.mayBePacked(l.unpacked, refused == tagOrValue) {
-		refused = cmp.Or(refused, tagOrValue)
-	}
 	if refused == nil && s.refused == nil && !r.spellings.vouches(s, l) {
 		refused = portOrValue
 	}

@@ -66,8 +66,6 @@ type spellings struct {
 	known *lookup.Table[*series]
 	// names has the metrics that have come in a line that shows where their names end.
 	names map[summary.Key]bool
-	// packed has the hashes of the names that mayBePacked.
-	packed map[uint64]bool
 
 	// Reused from line to line.
 	key  []byte
@@ -77,11 +75,7 @@ type spellings struct {
 // vouches reports whether all the numbers in a line are values. In db:5432:7|h they are only if db is a known name:
 // a client that packs values also sends one, or three, but one that names a port never does. A counter or a gauge
 // must be known to be packed, since requests:1|c may well stand beside requests:200:1|c.
-// A set's member is all of an address once that name with those tags has come in a line that shows it.
 func (t *spellings) vouches(s *series, l *line) bool {
-	if s.Kind == summary.Set {
-		s.named = s.named || !l.mayEndName
-	}
 	if !s.named && (l.mayEndName && t.names[s.Key] || !l.mayEndName && (l.packed || s.Kind == summary.Distribution)) {
 		if len(t.names) == maxSpelt/seriesBytes {
 			clear(t.names)
@@ -89,18 +83,6 @@ func (t *spellings) vouches(s *series, l *line) bool {
 		s.named, t.names[s.Key] = true, true
 	}
 	return s.named || !l.mayEndName
-}
-
-// mayBePacked reports whether a name with tags has come with what may be packed values, in this line or before. It then has no port either.
-func (t *spellings) mayBePacked(name []byte, isNow bool) bool {
-	key := xxhash.Sum64(name)
-	if isNow && !t.packed[key] {
-		if len(t.packed) == maxSpelt/seriesBytes {
-			clear(t.packed)
-		}
-		t.packed[key] = true
-	}
-	return t.packed[key]
 }
 
 func (t *spellings) find(l *line) *series {
