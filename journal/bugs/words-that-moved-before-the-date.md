@@ -15,6 +15,8 @@
 
 **Cost.** A follower whose log gains or loses a column before the date flags numbered fields until it is restarted, or the new lines outnumber the old. So does one that meets `- x` after more than eight names with blanks and no other, until it is restarted or a line has no blank there. To go by that one line would let a client move all later numbers. Fields by name are not affected.
 
+[A later fix](a-vote-that-two-log-lines-won.md) has limited the vote, and ends that dispute.
+
 ## What stays open
 
 A first line that has `- x` or `ann host` is the same, byte for byte, in a format with a further column and in one without. To refuse it would stop the healthy one of the two, perhaps for good. So it is read by a guess, and the line that shows the guess wrong flags its own epoch, but no earlier minute: `logfeed.TestAUsersNameInTheFirstLineMovesNoWord`.

@@ -41,10 +41,16 @@ type format struct {
 }
 
 // NoteFormat learns the log's format from a line that is not wanted, in place of what earlier ones have shown, unless it shows nothing.
+// The usual layout is that of the last few lines, so that a restart takes up a new format.
 func (l *Line) NoteFormat() {
 	earlier := l.format
-	if l.format = (format{}); !l.isAccess() || earlier.isAccess && l.format.shown == noEvidence {
+	switch l.format = (format{}); {
+	case !l.isAccess() || earlier.isAccess && l.format.shown == noEvidence:
 		l.format = earlier
+	case l.format.shown == earlier.shown:
+		earlier.lead = min(earlier.lead, fewLines)
+		earlier.note(&l.access.variable)
+		l.format.usual, l.format.lead = earlier.usual, earlier.lead
 	}
 }
 

@@ -86,7 +86,7 @@ func (l *Line) splitCommonHead(head string) {
 			a.client, a.user = first, first+2
 		}
 		// It counts for as much as a line with a dash, which a client may have put in such a format.
-		a.variable = variable{words: len(l.words) - first, from: first + 2, end: len(l.words), mayBeClients: true, shows: max(l.format.shown, likelyColumns)}
+		a.variable = variable{layout: layoutOf(l.words, first), from: first + 2, mayBeClients: true, shows: max(l.format.shown, likelyColumns)}
 		return
 	}
 	last := strings.LastIndexByte(clients, ' ')
@@ -97,7 +97,7 @@ func (l *Line) splitCommonHead(head string) {
 	a.client, a.user, a.before = len(l.words), len(l.words)+2, a.before-len(name)
 	l.words = append(l.words, clients[last+1:], "-")
 	shows := l.addUser(name)
-	a.variable = variable{text: name, words: len(l.words) - first, from: first + 2, end: len(l.words), mayBeClients: true, shows: shows}
+	a.variable = variable{text: name, layout: layoutOf(l.words, first), from: first + 2, mayBeClients: true, shows: shows}
 }
 
 // addUser appends a user's name as one word, and then the further columns that the format may have there.
@@ -105,7 +105,9 @@ func (l *Line) addUser(text string) evidence {
 	s, user := &l.format.shape, len(l.words)
 	switch {
 	case strings.IndexByte(text, ' ') < 0:
-		l.words = append(l.words, text)
+		if l.words = append(l.words, text); strings.IndexByte(text, '=') > 0 { // The dash may be an empty column, and this the format's own key.
+			return max(s.shown, likelyColumns)
+		}
 		return noColumns
 	case strings.HasPrefix(text, "- "):
 		l.addWords(text)

@@ -7,6 +7,7 @@ package logline
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"strings"
 )
 
@@ -14,13 +15,35 @@ import (
 type variable struct {
 	// text is where it may have keys.
 	text string
-	// words is how many it has. If that varies, so do the indexes from this one on.
-	words, from int
-	// end is the index of the common format's date.
-	end int
+	layout
+	// from is the first index of a word that moves if the layout varies.
+	from int
 	// mayBeClients is set if a client may have added words or keys.
 	mayBeClients bool
 	shows        evidence
+}
+
+// layout says how many words a variable part has, and which of them are in lists, such as "a, b : c" in nginx's $upstream_addr.
+type layout struct {
+	words int
+	// listed has a bit for the index of each word that another of its list follows.
+	listed uint64
+}
+
+// layoutOf returns that of the words from an index on.
+func layoutOf(words []string, first int) layout {
+	y := layout{words: len(words) - first}
+	for i := first; i < len(words)-1; i++ {
+		if strings.HasSuffix(words[i], ",") || words[i] == ":" || words[i+1] == ":" {
+			y.listed |= 1 << i
+		}
+	}
+	return y
+}
+
+// agrees reports whether the layouts differ only by lists after the nth word.
+func (y layout) agrees(other layout, n int) bool {
+	return y.words-bits.OnesCount64(y.listed>>n) == other.words-bits.OnesCount64(other.listed>>n)
 }
 
 // evidence is what a line shows of its format's further columns. A later kind overrules an earlier one.
@@ -38,33 +61,38 @@ const (
 // shape is what a log's lines have shown of their variable part.
 type shape struct {
 	shown evidence
-	// words is how many it usually has, in the lines that have shown that. lead is by how many those lines outnumber the others.
-	words, lead int
+	// usual is the layout of most lines that have shown that, and lead is by how many they outnumber the others.
+	usual layout
+	lead  int
 	// afterUser is how many words the last line with no user had in further columns after that.
 	afterUser int
-	// usedNumber is set once a field has depended on words, and usedKey once a key may have been a client's.
-	usedNumber, usedKey bool
+	// usedNumber is the highest number of a field that has depended on usual. usedKey is set once a key may have been a client's.
+	usedNumber int
+	usedKey    bool
 	// wasMisread is set if either has turned out to be wrong.
 	wasMisread bool
-	// isDisputed is set if a line such as "- shop" has come after many were read as having a name such as "ann shop". Either may be the odd one.
+	// isDisputed is set if a line such as "- shop" has come after many were read as having a name such as "ann shop". Either may be the odd one, until over fewLines have come.
 	isDisputed bool
 }
 
-// fewLines is how many lines that show nothing may be overruled by one that a client may have shaped.
+// fewLines is the lead up to which the usual layout may be that of one client's lines.
 const fewLines = 8
 
 // note takes a line's variable part.
 func (s *shape) note(v *variable) {
 	switch {
-	case v.shows == s.shown && v.words == s.words:
+	case v.shows == s.shown && v.layout == s.usual:
 		s.lead++
+		s.isDisputed = s.isDisputed && s.lead <= fewLines
+	case v.shows == s.shown && s.lead > fewLines && v.words > s.usual.words: // A client can add words to any number of lines.
 	case v.shows == s.shown && s.lead > 0:
 		s.lead--
 	case v.shows >= s.shown:
-		s.wasMisread = s.wasMisread || s.usedNumber && v.words != s.words || s.usedKey && v.shows == noColumns
+		s.wasMisread = s.wasMisread || s.usedNumber > 0 && !v.agrees(s.usual, s.usedNumber) || s.usedKey && v.shows == noColumns
 		s.isDisputed = v.shows == likelyColumns && (s.isDisputed || s.shown == noEvidence && s.wasMisread && s.lead > fewLines)
-		s.shown, s.words, s.lead = v.shows, v.words, 1
-		s.usedNumber, s.usedKey = s.usedNumber && !s.wasMisread, s.usedKey && !s.wasMisread
+		if s.shown, s.usual, s.lead = v.shows, v.layout, 1; s.wasMisread {
+			s.usedNumber, s.usedKey = 0, false
+		}
 	}
 }
 
@@ -83,23 +111,12 @@ func (l *Line) Misread() error {
 func (l *Line) doubtNumber(f *Field) error {
 	switch v, s := &l.access.variable, &l.format.shape; {
 	case !v.mayBeClients || f.word <= v.from || l.access.columns == nil:
-	case s.isDisputed, v.words != s.words && v.words != s.words+l.listedAfter(f.word):
+	case s.isDisputed, !v.agrees(s.usual, f.word):
 		return doubted(f.text)
 	default:
-		s.usedNumber = true
+		s.usedNumber = max(s.usedNumber, f.word)
 	}
 	return nil
-}
-
-// listedAfter returns how many words the variable part gains after the nth from lists, such as "a, b" in $upstream_addr.
-func (l *Line) listedAfter(n int) (added int) {
-	v := &l.access.variable
-	for i := n; i < v.end; i++ {
-		if strings.HasSuffix(l.words[i], ",") {
-			added++
-		}
-	}
-	return added
 }
 
 // doubtKey returns a fault if a client may have written the only word that has a key.
