@@ -4,7 +4,7 @@
 
 **Cause.** A gap was noted only if the series' growth was sure, and after a new start time it never is.
 
-**Fix.** Any series that returns higher than it left flags the minutes between, unless its `_created` lies in this epoch.
+**Fix.** Any series that returns higher than it left flags the minutes between, unless [its page shows that it is new](a-start-time-that-hid-a-scraped-gap.md).
 
 **Test.** `scrape.TestARestartHidesNoGap`.
 

@@ -39,10 +39,20 @@ func (v *visit) missAbsent(vanished map[summary.Key]bool, mayHaveRestarted bool)
 }
 
 // noteGap takes a series that is higher than when it was last seen. If pages have lacked it since, it may have grown meanwhile.
-// A restart says nothing against that: an exporter's counters are those of the kernel, or of a backend.
-func (v *visit) noteGap(key summary.Key, seen time.Duration) {
-	if seen < v.target.at {
-		v.gaps[key] = min(cmp.Or(v.gaps[key], seen), seen)
+// A restart alone says nothing against that: an exporter's counters are those of the kernel, or of a backend.
+// The series is new if its start or its metric's reset says so, and its value is small enough for a first use.
+func (v *visit) noteGap(p growth.Point) {
+	seen, age := v.target.table.LastArrival(p.ID)
+	if seen >= v.target.at {
+		return
+	}
+	isNew := v.target.resets[p.Key] > seen
+	if p.Dated {
+		mayBeRedated := age < createdUnit && p.Birth.Evidence != growth.Created // Some libraries date a series anew at every scrape.
+		isNew = p.Start >= v.target.at-createdUnit && p.Start <= v.now+growth.Wobble && !mayBeRedated
+	}
+	if p.Birth = (growth.Birth{Evidence: growth.Appeared, At: v.opened}); !isNew || !v.target.table.Believes(p) {
+		v.gaps[p.Key] = min(cmp.Or(v.gaps[p.Key], seen), seen)
 	}
 }
 

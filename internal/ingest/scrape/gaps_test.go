@@ -45,6 +45,8 @@ func TestARestartHidesNoGap(t *testing.T) {
 		"with an old _created":      {other, old, "n 9000\nn_created @-900" + sinceReturn, 4},
 		"it stood still":            {other, old, "n 110" + sinceReturn, 0},
 		"a new process's first use": {other, sinceGap, "n 3" + sinceGap, 0},
+		"a backend's dated total":   {other, old, "n 200000\nn_created @193" + sinceReturn, 4},
+		"a first use at the scrape": {other, sinceGap, "n 111\nn_created @200" + sinceGap, 0},
 		"a busy first use":          {other, sinceGap, "n 900\nn_created @195" + sinceGap, 0},
 	} {
 		r := newRig(t, "", "n")
@@ -54,6 +56,44 @@ func TestARestartHidesNoGap(t *testing.T) {
 		if got := r.flaggedMinutes(); got != c.minutes {
 			t.Errorf("%s: %d minutes are flagged, want %d", name, got, c.minutes)
 		}
+	}
+}
+
+// flaggedByGap returns the minutes that are flagged if a page comes twice, another for three minutes, and then a third.
+func flaggedByGap(t *testing.T, before, gap, back string) int {
+	r := newRig(t, "", "n")
+	for _, page := range slices.Concat([]string{before, before}, slices.Repeat([]string{gap}, 18), []string{back}) {
+		r.step(page)
+	}
+	return r.flaggedMinutes()
+}
+
+const beforeDeploy, afterDeploy = "\nprocess_start_time_seconds @-900", "\nprocess_start_time_seconds @15"
+
+func TestAFirstUseIsNoGapIfItsMetricBeganAnew(t *testing.T) {
+	const after = `n{code="200"} 3` + afterDeploy
+	for back, want := range map[string]int{"n 2\n": 0, "n 5000000\n": 4} {
+		if got := flaggedByGap(t, "n 1\n"+`n{code="200"} 500`+beforeDeploy, after, back+after); got != want {
+			t.Errorf("%q flags %d minutes, want %d", back, got, want)
+		}
+	}
+}
+
+func TestAFirstUseIsNoGapThoughNothingShowsIt(t *testing.T) {
+	known.Bug(t, "A series' first use after a deploy can flag the minutes before it", "4 minutes are flagged", func(t *testing.T) {
+		if got := flaggedByGap(t, "n 1"+beforeDeploy, afterDeploy, "n 2"+afterDeploy); got != 0 {
+			t.Errorf("%d minutes are flagged", got)
+		}
+	})
+}
+
+func TestASeriesThatIsDatedAtEachScrapeHidesNoGap(t *testing.T) {
+	r := newRig(t, "", "n")
+	for _, page := range slices.Concat([]string{"n 100\nn_created @0", "n 110\nn_created @10"}, slices.Repeat([]string{"up 0"}, 18), []string{"n 900\nn_created @200"}) {
+		r.step(page)
+	}
+	if got := r.flaggedMinutes(); got != 4 {
+		t.Errorf("%d minutes are flagged, want 4", got)
 	}
 }
 
