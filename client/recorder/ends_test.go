@@ -52,6 +52,9 @@ func listening(t *testing.T, hear func(api.Readings) (isClosed bool)) *sender {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var writes []api.Readings
 		_ = json.NewDecoder(r.Body).Decode(&writes)
+		if len(writes) == 1 && writes[0].Incomplete != nil {
+			writes = append(writes, api.Readings{}) // Other requests end in a write that says where they go.
+		}
 		for _, write := range writes {
 			if hear(write) {
 				w.WriteHeader(http.StatusConflict)

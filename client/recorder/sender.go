@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -31,6 +32,7 @@ type sender struct {
 	calendar         calendar
 	backlog          backlog
 	losses, absences complaints
+	now              func() time.Time
 
 	// The rest belongs to run.
 	id    string
@@ -55,7 +57,7 @@ type renewal struct {
 
 func newSender(agent *client.Client, cfg Config) *sender {
 	return &sender{
-		agent: agent, id: rand.Text(), losses: complaints{to: cfg.OnError}, absences: complaints{to: cfg.OnError},
+		agent: agent, now: time.Now, id: rand.Text(), losses: complaints{to: cfg.OnError}, absences: complaints{to: cfg.OnError},
 		calendar: calendar{changed: make(chan struct{}, 1)},
 		backlog:  backlog{limit: cfg.MaxBacklog, grown: make(chan struct{}, 1), seen: map[*metric]bool{}},
 	}
@@ -95,7 +97,7 @@ func (s *sender) run(ctx context.Context) {
 // promise after six epochs. So in each epoch this makes promises that are due at once, which that epoch's own batches replace.
 func (s *sender) renew(ctx context.Context) {
 	s.promised = include(s.promised, slices.DeleteFunc(s.backlog.takeNewcomers(), isMisnamed)...)
-	now := renewal{s.calendar.epochAt(time.Now()), len(s.promised)}
+	now := renewal{s.calendar.epochAt(s.now()), len(s.promised)}
 	if now == s.renewed || now.metrics == 0 {
 		return
 	}
@@ -135,9 +137,6 @@ func (s *sender) deliver(ctx context.Context, b *batch) error {
 	for _, m := range b.short {
 		flag := []api.Readings{{Incomplete: new(namesOf(m))}}
 		_ = s.send(ctx, b, flag, flag) // A name that the agent refuses is in no answer.
-		if b.isTail && s.calendar.endsMinute(b) {
-			_ = s.send(ctx, b, flag, nil) // That may have reached only windows.
-		}
 	}
 	if len(s.promised) > 0 && (misdated || !s.shortUntil.IsZero() && s.calendar.epochAt(s.shortUntil) >= epoch) {
 		var late []api.Readings
@@ -228,7 +227,7 @@ func (s *sender) withUnfinished(live []api.Readings, b *batch, m *metric) []api.
 }
 
 func (s *sender) hasMissed(b *batch) bool {
-	return s.calendar.epochAt(time.Now()) > s.calendar.epochAt(dateOf(b))
+	return s.calendar.epochAt(s.now()) > s.calendar.epochAt(dateOf(b))
 }
 
 // promises returns those that follow a batch. They hold across a close only if that epoch has all its readings. The last batch ends them.
@@ -264,7 +263,7 @@ func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) 
 	tries := 0
 	// missesEpoch tries the batch's epoch, or one so many later. The agent gives a conflict only for a number which it has not taken.
 	missesEpoch := func(later int64) bool {
-		if s.calendar.epochAt(time.Now()) > s.calendar.epochAt(dateOf(b))+later {
+		if s.calendar.epochAt(s.now()) > s.calendar.epochAt(dateOf(b))+later {
 			return true
 		}
 		err = s.repeat(ctx, func() []api.Readings {
@@ -278,6 +277,7 @@ func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) 
 		dated := api.Readings{Feeder: number, At: dateOf(b)}
 		if b.isTail {
 			dated.Late = new(api.Late)
+			s.flagLeftOut(ctx, late)
 		} else {
 			s.shortUntil = b.to
 		}
@@ -296,6 +296,23 @@ func (s *sender) send(ctx context.Context, b *batch, live, late []api.Readings) 
 		s.taken++
 	}
 	return err
+}
+
+// flagLeftOut flags, in the open epoch, what of a tail Late does not carry: its sets, and its flags.
+func (s *sender) flagLeftOut(ctx context.Context, tail []api.Readings) {
+	var flags []api.Readings
+	sets := map[string][]string{}
+	for _, w := range tail {
+		if maps.Copy(sets, w.Sets); w.Incomplete != nil {
+			flags = append(flags, api.Readings{Incomplete: w.Incomplete})
+		}
+	}
+	if len(sets) > 0 {
+		flags = append(flags, api.Readings{Incomplete: &api.Names{Sets: slices.Sorted(maps.Keys(sets))}})
+	}
+	if len(flags) > 0 {
+		_ = s.repeat(ctx, func() []api.Readings { return flags }) // A name that the agent refuses is in no answer.
+	}
 }
 
 // isUsed asks the agent whether it has had a number. That tells the refusal of a retry from one of its content.
