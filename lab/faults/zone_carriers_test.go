@@ -18,6 +18,7 @@ import (
 	"peerstat/internal/protocol/rollcall"
 	"peerstat/internal/protocol/roster"
 	"peerstat/internal/testtool"
+	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
 	"peerstat/lab/sim"
 )
@@ -151,14 +152,12 @@ func TestLeadsThatNameEachOtherLeaveNobodyOut(t *testing.T) {
 func TestTheDeputyOfABusyWideFleetMakesTheTotalThatTheRootCannot(t *testing.T) {
 	t.Parallel()
 	f := startZoned(t, scenario.Options{CPU: scenario.CPU{Cost: time.Millisecond, Batch: true}}, false)
-	f.until(f.Close(4) + 5*time.Second)
-	maker := f.traceOf(0, 4).Totals[0].Maker
-	root := slices.IndexFunc(f.all, func(m int) bool { return f.addressOf(m) == maker })
+	root := aim.CastOf(f.s, 5).Roots()[0]
 	f.until(f.Close(5) - 100*ms)
 	f.Impair(scenario.LinkFault{From: scenario.Nodes(without(f.all, f.machinesIn(0)...)...), To: scenario.Nodes(root), Loss: 1})
 	f.wantWhole(5, f.all)
-	if first := f.traceOf(100, 5).Totals[0]; first.Counted < len(f.all) || first.At > 3*time.Second {
-		t.Errorf("the first total counts %d nodes, after %v", first.Counted, first.At)
+	if first := f.traceOf(100, 5).Totals[0]; first.Counted < len(f.all) || first.At > 3*time.Second || first.Maker == f.addressOf(root) {
+		t.Errorf("the first total counts %d nodes, after %v, and %v made it", first.Counted, first.At, first.Maker)
 	}
 	f.check()
 }
