@@ -96,3 +96,15 @@ func TestTheSpokesOfAStarKeepTheLinkThatTheyHaveFound(t *testing.T) {
 		t.Errorf("only %d spokes needed a bridge", bridged)
 	}
 }
+
+// The spokes have spent their datagrams by the time that the hub is back, and it used to try each of them once.
+func TestAHubThatIsLateFindsEverySpokeThatItKnows(t *testing.T) {
+	testtool.Long(t)
+	seeds(t, 4, func(seed uint64) {
+		const hub = 0 // a seed, so that it has a link to every node
+		st := stage{Scenario: inRegions(t, scenario.Options{Seed: seed, Day: scenario.Lossy, Epochs: 1}, 68, 12)}
+		st.impair(scenario.Star(st.span(-3*time.Second, time.Hour), scenario.Nodes(hub))...)
+		st.Add(scenario.Freeze(hub, st.span(-3*time.Second, 4200*ms))...)
+		play(t, st.Scenario)
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/figures/total"
+	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/member"
 )
@@ -22,7 +23,7 @@ type rumours struct {
 	told rank
 	// compared is set once it has shown a short total to the other regions.
 	compared bool
-	// unshown are the links left of a pass that shows a total which no peer has. The last of the passes began at shownAt.
+	// unshown are the links left of a pass that shows the total over all. The last of the passes began at shownAt.
 	unshown []link.Peer
 	passes  int
 	shownAt time.Duration
@@ -86,7 +87,7 @@ func (r *round) stepRumours() {
 		u.fallAt = 0
 		r.tellOfFall()
 	}
-	r.stepUnheard()
+	r.stepCalls()
 	if !u.compared && r.mayHaveRival() {
 		u.compared = true
 		r.compare()
@@ -137,19 +138,24 @@ func (r *round) mayHaveRival() bool {
 	return short && r.ladder.isHead() && !r.rank.sealed && r.alarm.reached(r.heldAt+r.wait(r.alarm.scaled(2*stallAfter), 3))
 }
 
-// stepUnheard has a maker show a majority's total over all its links, a few times, while no peer has it. The
-// others are making one without this node, and may lack so little that they hardly look for it.
-func (r *round) stepUnheard() {
+// stepCalls has a node show its total over all its links, a few times, where their far ends may not find it by themselves.
+func (r *round) stepCalls() {
 	u := &r.rumours
-	has := func(t *tie) bool {
-		return !r.rank.beats(t.belief.rank) || t.givenAt > 0 && r.tree.health(t.peer) != silent
-	}
-	if !r.reigns() || len(r.ties) == 0 || slices.ContainsFunc(r.ties, has) || !r.overdue() {
+	if !r.overdue() {
 		return
 	}
-	nextPass := func() time.Duration { return max(r.heldAt, u.shownAt) + r.wait(r.alarm.scaled(slowestReply), 3) }
+	var nextPass func() time.Duration
+	switch {
+	case r.isUnheard():
+		nextPass = func() time.Duration { return max(r.heldAt, u.shownAt) + r.wait(r.alarm.scaled(slowestReply), 3) }
+	case r.isOnlyWay():
+		nextPass = func() time.Duration { return u.shownAt + r.wait(r.alarm.scaled(trickle), 3) }
+	default:
+		return
+	}
 	if len(u.unshown) == 0 && u.passes < silentTries && r.alarm.reached(nextPass()) {
-		u.unshown, u.passes, u.shownAt = r.h.Contacts.Links(), u.passes+1, r.now()
+		hasFound := func(p link.Peer) bool { return r.tied[p] != nil && r.tied[p].down == bridge }
+		u.unshown, u.passes, u.shownAt = slices.DeleteFunc(r.h.Contacts.Links(), hasFound), u.passes+1, r.now()
 		r.alarm.reached(nextPass())
 	}
 	for len(u.unshown) > 0 && r.alarm.reached(u.affordAt) {
@@ -159,6 +165,27 @@ func (r *round) stepUnheard() {
 			u.affordAt = r.now() + trickle
 		}
 	}
+}
+
+// isUnheard reports whether no peer has the majority's total that the node has made. The others
+// are making one without this node, and may lack so little that they hardly look for it.
+func (r *round) isUnheard() bool {
+	has := func(t *tie) bool {
+		return !r.rank.beats(t.belief.rank) || t.givenAt > 0 && r.tree.health(t.peer) != silent
+	}
+	return r.reigns() && len(r.ties) > 0 && !slices.ContainsFunc(r.ties, has)
+}
+
+// isOnlyWay reports whether so many peers have made the node their bridge that it may be the only way for others too.
+// Those have spent their datagrams on links that do not work, and this node can afford to find them.
+func (r *round) isOnlyWay() bool {
+	bridged := 0
+	for _, t := range r.ties {
+		if t.down == bridge {
+			bridged++
+		}
+	}
+	return r.lane == engine.Headline && bridged >= manyBridged && r.mayBeRevised() && !r.pastLastCall()
 }
 
 // compare shows the total to each other region, and asks for a heavier one. A root tries all its links, since it may be alone.
