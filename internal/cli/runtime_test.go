@@ -75,7 +75,7 @@ func TestNoCollectionIsPlannedNearACloseOrLaterThanAsked(t *testing.T) {
 
 func TestTheMemoryLimitAlwaysLeavesRoom(t *testing.T) {
 	const beside = 8 * mb
-	for live, want := range map[uint64]uint64{mb: memoryLimit, 48 * mb: 68 * mb, 64 * mb: busyLimit, 160 * mb: 178 * mb} {
+	for live, want := range map[uint64]uint64{mb: memoryLimit, 48 * mb: 68 * mb, 64 * mb: busyLimit, 96 * mb: 110 * mb, 160 * mb: 210 * mb, 256 * mb: floodLimit, 320 * mb: 348 * mb} {
 		if got := limitFor(live, beside); got != want {
 			t.Errorf("a live heap of %d MB gets a limit of %d MB, want %d", live/mb, got/mb, want/mb)
 		}
