@@ -219,11 +219,12 @@ func addPeriods(parts []*Period, apart bool) (*Period, error) {
 	}
 	sum.coarse = slices.ContainsFunc(parts, func(p *Period) bool { return p.coarse })
 	var all, spare, last timeline[reporters]
+	bounds := boundsOf(parts)
 	sum.countReporters(func(shard int, key Key) timeline[reporters] {
 		if sum.coarse {
 			var total reporters
-			for _, part := range parts {
-				r := part.bounds(shard, key)
+			for i, part := range parts {
+				r := bounds(i, shard, key)
 				r.whole *= oneIf(len(part.nodes) == len(sum.nodes))
 				total = total.plus(r)
 			}
@@ -252,10 +253,11 @@ func JoinPeriods(parts ...*Period) (*Period, error) {
 		return nil, err
 	}
 	sum.coarse = true
+	bounds := boundsOf(parts)
 	sum.countReporters(func(shard int, key Key) timeline[reporters] {
 		all, epochs := reporters{whole: MaxNodes}, 0
-		for _, part := range parts {
-			all, epochs = all.over(part.bounds(shard, key)), epochs+len(part.nodes)
+		for i, part := range parts {
+			all, epochs = all.over(bounds(i, shard, key)), epochs+len(part.nodes)
 		}
 		all.whole *= oneIf(epochs == len(sum.nodes))
 		return timelineOf(all)
@@ -285,6 +287,23 @@ func (p *Period) bounds(shard int, key Key) reporters {
 		all = all.over(r)
 	}
 	return all
+}
+
+// boundsOf returns bounds for each of some parts. All the metrics that a part lacks have the same, which take a pass over its epochs.
+func boundsOf(parts []*Period) func(part, shard int, key Key) reporters {
+	var unreported []*reporters
+	return func(i, shard int, key Key) reporters {
+		if _, has := parts[i].slices[shard].reporters[key]; has {
+			return parts[i].bounds(shard, key)
+		}
+		if unreported == nil {
+			unreported = make([]*reporters, len(parts))
+		}
+		if unreported[i] == nil {
+			unreported[i] = new(parts[i].bounds(shard, key))
+		}
+		return *unreported[i]
+	}
 }
 
 // reportersOf returns a function that gives a metric's reporters in an epoch, or in a coarse period the worst that they may be.

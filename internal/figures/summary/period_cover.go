@@ -115,7 +115,9 @@ func (p *Period) unions(parts []*Period, cover func(*Period, int64) ident.Ranges
 		if slices.ContainsFunc(parts, func(part *Period) bool { return !slices.Equal(cover(part, epoch), cover(part, epoch-1)) }) {
 			all = nil
 			for _, part := range parts {
-				all = all.Union(cover(part, epoch))
+				if more := cover(part, epoch); len(more) > 0 && !all.IsAll() {
+					all = all.Union(more)
+				}
 			}
 			all = all.Bounded()
 		}

@@ -17,6 +17,8 @@ type shard struct {
 	rows []entry
 	// first is set while the node takes itself for the primary.
 	first bool
+	// isLight is set once no row of a sixth has been found large enough to make that heavy (subtotals.go).
+	isLight bool
 	parting
 	// ties are to the replicas that the node gives rows to.
 	ties []*tie
@@ -167,6 +169,7 @@ func (s *Service) index(sh *shard, row Row) *entry {
 		return nil
 	}
 	delete(s.unreadable.keys, row.Key)
+	sh.isLight = sh.isLight && row.Body != nil && len(row.Body) < heavyRow
 	sh.noteCopy(row)
 	s.noteChange(row.Key)
 	s.noteLead(row.Key)

@@ -118,6 +118,10 @@ func withSubtotals(rows []Row, held map[Key]subtotal) []Row {
 // staleSixths returns the sums that would make the subtotals which a shard lacks, of the hours and days that are still paced.
 // It also returns the keys of all such hours and days that are heavy.
 func (s *Service) staleSixths(sh *shard) (stale []*sum, heavy []Key) {
+	if sh.isLight {
+		return nil, nil
+	}
+	sh.isLight = sh.name.Level != History // Any other shard has at most ten rows in a sixth.
 	var all []*sum
 	byKey, bytes := map[Key]*sum{}, map[Key]int64{}
 	for i := range sh.rows {
@@ -130,8 +134,9 @@ func (s *Service) staleSixths(sh *shard) (stale []*sum, heavy []Key) {
 			byKey[key] = &sum{shard: sh, Row: Row{Key: key.whole()}, subtotal: key}
 			all = append(all, byKey[key])
 		}
-		m := byKey[key]
-		m.Weight, m.parts, bytes[key] = m.Weight+e.plainWeight(e.weight), append(m.parts, e.Key), bytes[key]+s.Store.Size(e.Key)
+		m, size := byKey[key], s.Store.Size(e.Key)
+		sh.isLight = sh.isLight && size < 2*heavyRow
+		m.Weight, m.parts, bytes[key] = m.Weight+e.plainWeight(e.weight), append(m.parts, e.Key), bytes[key]+size
 	}
 	for _, m := range all {
 		if bytes[m.subtotal] < heavySixth {

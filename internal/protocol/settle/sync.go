@@ -160,9 +160,9 @@ func (s *Service) pickRows(sh *shard, t *tie, q *request, room int) (left bool) 
 	if !sh.first {
 		due = s.cutoff(sh.name)
 	}
-	for i := len(sh.rows) - 1; i >= 0; i-- {
+	for i := len(sh.rows) - 1; i >= 0 && (blind || !left || len(q.rows)+len(q.offers) < room); i-- {
 		switch e := &sh.rows[i]; {
-		case !blind && (e.unsent|e.unsure)&t.bit == 0:
+		case !blind && ((e.unsent|e.unsure)&t.bit == 0 || !t.checked && !s.stopping):
 		case e.unsent&t.bit != 0 && s.unreadable.has(e.Key):
 		case s.skips(sh, e), s.awaitsMinutes(sh, t, e, blind):
 		case blind && (e.safe || e.unsent&t.bit == 0) && (t.boot == 0 || (e.unsent|e.unsure)&t.bit != 0):
