@@ -281,7 +281,7 @@ func (q Query) evictedDetail(index []entry) (gaps []gap) {
 	}
 	for _, e := range index {
 		_, isWhole := q.step(e.Period)
-		hadMinutes := (q.Step > 0 || !q.Cuts) && e.Level == Fleet && e.Span == Hour && !e.isBackfill()
+		hadMinutes := (q.Step > 0 || !q.Cuts) && e.Level == Fleet && e.Span == Hour && e.End() > q.expiredTo
 		if isWhole || e.Span != Day && !hadMinutes || e.weight <= ofParts[e.Key] {
 			continue
 		}

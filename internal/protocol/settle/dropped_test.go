@@ -149,3 +149,14 @@ func TestADatedWriteThatComesTooLateForTheRoomLeavesItsHourOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestMinutesThatHaveExpiredAreNotSaidToBeDropped(t *testing.T) {
+	f := newFleet(t, 1, 3)
+	f.epochs(12)
+	f.run(time.Minute)
+	f.skip(MinutesFor + 2*time.Hour)
+	f.run(keepLateFor + healsWithin)
+	if rows, err := f.nodes[0].read(Query{Shard: TopShard(0), From: f.written[0], To: f.written[0] + 120}); err != nil || len(rows) > 0 {
+		t.Errorf("they have %v (%v)", rows, err)
+	}
+}
