@@ -192,3 +192,37 @@ func TestALargeFleetsFirstFaultSetsOffFewGreetings(t *testing.T) {
 	}
 	f.check()
 }
+
+// A deputy that lacks the last epoch's rolls cannot tell its gateways who is in the total, and all nodes below them ask.
+func TestARestartedDeputyLearnsTheRollsWhileNodesKeepFailing(t *testing.T) {
+	t.Parallel()
+	testtool.Long(t)
+	f := startWatched(t, inRegions(t, scenario.Options{}, slices.Repeat([]int{70}, 16)...))
+	f.until(f.midway(4))
+	roots := aim.CastOf(f.s, 4).Roots()
+	leaves := f.leaves()
+	f.until(f.Close(4) - 100*ms)
+	f.Kill(roots[1])
+	f.until(f.Close(4) + 2*time.Second)
+	f.Start(roots[1], scenario.SameDisk)
+	for epoch := int64(5); epoch <= 8; epoch++ {
+		f.until(f.Close(epoch) - 100*ms)
+		for range 2 { // Its own work makes a few timers late.
+			f.engines[roots[1]].host.Link.NoteTimer(60 * ms)
+		}
+		for i := range 16 {
+			f.Kill(leaves[i*len(leaves)/16+int(epoch)])
+		}
+		f.until(f.Close(epoch) + 600*ms)
+		unknown := 0
+		for m, e := range f.engines {
+			if f.Running(m) && m != roots[1] && !f.engines[roots[1]].Counts(f.Base()+epoch, e.host.Self.ID) {
+				unknown++
+			}
+		}
+		if unknown > 0 {
+			t.Errorf("in epoch %d the deputy does not know of %d nodes in the total", epoch, unknown)
+		}
+	}
+	f.check()
+}

@@ -40,7 +40,7 @@ func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
 	switch {
 	case r.link().Strained() && abroad && !asks && !t.familiar:
 		return p.in.Both(offered)
-	case t.isMate() && (t.familiar && t.restartedAt == 0 || asks), t.isParent() && asks && len(p.held) > 0 && !r.isLargeDeputy(t):
+	case t.isMate() && (t.familiar && t.restartedAt == 0 || asks || r.sharesTheTop(t)), t.isParent() && asks && len(p.held) > 0 && !r.isLargeDeputy(t):
 		return p.in
 	case t.isParent() && (gives || asks):
 		return p.in.Both(offered.Plus(t.belief.holds.Of(p.region)))
@@ -60,6 +60,12 @@ func (r *round) concerns(t *tie, p *pile, gives bool) roll.Roll {
 		return stretches[0] // It shares the pile's memory.
 	}
 	return slices.Concat(stretches...)
+}
+
+// sharesTheTop reports whether a peer is the other of a large fleet's root and deputy. Each gives the total to half of the
+// gateways, so each needs every roll, and they have the same large parts to write those against.
+func (r *round) sharesTheTop(t *tie) bool {
+	return t.isMate() && len(r.ladder.parents) == 0 && r.rank.present() > wholeRoll && !r.tree.isWide()
 }
 
 // isLargeDeputy reports whether a parent in a large fleet has a better one beside it. It adds to no total, so it needs no whole rolls.
@@ -82,10 +88,11 @@ func (b *belief) has(in roll.Book, unread []*rosterShardRoll) {
 }
 
 // tellAgain has a peer told who is in the total, though it has been. Of large rolls it doubts only what it has
-// offered, but for a parent's first question about a total. That may have to add to it.
+// offered, but for a parent's or a deputy's first question about a total. Those may have to add to it, and
+// forget all rolls when some other peer gives them a revised total whole.
 func (r *round) tellAgain(t *tie) {
 	var kept roll.Book
-	if nodesIn(t.belief.knows) > wholeRoll && (t.down != none || t.toldAgain == r.total) {
+	if nodesIn(t.belief.knows) > wholeRoll && (t.down != none && !r.sharesTheTop(t) || t.toldAgain == r.total) {
 		for _, page := range t.belief.knows {
 			kept.Set(page.Region, page.Roll.Minus(t.offered.Of(page.Region)))
 		}

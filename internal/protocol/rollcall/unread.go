@@ -26,8 +26,11 @@ func (r *round) packRosterShards(t *tie, region uint32, nodes roll.Roll) (packed
 	base := r.base().Of(region)
 	nodes = nodes.Minus(t.offered.Of(region))
 	nodes = nodes[min(len(nodes), 1):] // One stays, and brings the name of its region's roll.
-	if t.isMate() && 2*base.Common(nodes) < len(nodes) {
-		return r.packParts(t, r.bag.pile(region), nodes)
+	switch {
+	case t.isMate() && 2*base.Common(nodes) < len(nodes):
+		return r.packParts(t, r.bag.pile(region), nodes, leastPacked)
+	case r.sharesTheTop(t) && 2*len(t.spokeOf.Of(region)) < len(base):
+		return r.packParts(t, r.bag.pile(region), nodes, fewNodes) // Smaller parts may have come to this node alone.
 	}
 	for len(nodes) > 0 {
 		rosterShard := ident.ID{Region: region, Node: uint64(nodes[0])}.Prefix(r.rosterShardDepth(region))
@@ -42,16 +45,16 @@ func (r *round) packRosterShards(t *tie, region uint32, nodes roll.Roll) (packed
 	return packed, rosterShards
 }
 
-// packParts is packRosterShards for a node that itself lacks the last epoch's roll. A mate has the same children, and so most of the same parts.
+// packParts is packRosterShards where either end lacks the last epoch's roll. A mate has the same children, and so most of the same parts.
 // Each roll is addressed to one of its nodes, so a mate that lacks the part passes it to the child that made it.
-func (r *round) packParts(t *tie, p *pile, nodes roll.Roll) (packed roll.Roll, rosterShards []*rosterShardRoll) {
+func (r *round) packParts(t *tie, p *pile, nodes roll.Roll, least int) (packed roll.Roll, rosterShards []*rosterShardRoll) {
 	nodes = nodes.Minus(slices.Concat(r.around(t, p.region, nodes, nil)...))
 	left := nodes
 	for _, part := range p.parts {
 		if part.summands != nil {
 			continue
 		}
-		if keys := left.Both(part.roll); len(keys) >= leastPacked {
+		if keys := left.Both(part.roll); len(keys) >= least {
 			encoded := keys.Append(nil, roll.Bases{Parts: []roll.Named{{Name: part.roll.Name(), Keys: part.roll}}})
 			left, rosterShards = left.Minus(keys), append(rosterShards, &rosterShardRoll{ident.ID{Region: p.region, Node: uint64(keys[0])}.Prefix(ident.LeafDepth), encoded})
 		}

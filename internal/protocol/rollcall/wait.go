@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"peerstat/internal/figures/total"
 	"peerstat/internal/protocol/engine"
 )
 
@@ -60,6 +61,10 @@ func (r *round) childrenAreIn() bool {
 	}
 	if r.reshaped() {
 		return (r.ladder.isLeaf() || r.alarm.reached(r.start()+patience)) && !r.gathering()
+	}
+	// The root of a large fleet has a wait of its own for stragglers.
+	if r.lane == engine.Headline && r.ladder.isTop() && r.usualNodes() > manyNodes && total.NearlyAll(r.bag.present(), r.usualNodes()) {
+		return !r.gathering()
 	}
 	// After a whole epoch the rest are likelier to be slow than dead, and worth their full wait.
 	if r.arrivals.mostAt == 0 && before != nil && !before.whole() && r.mostHaveOffered() {
