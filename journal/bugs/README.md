@@ -6,14 +6,16 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 
 | File | How it shows |
 | --- | --- |
-| [faults-beside-the-second-fixes](faults-beside-the-second-fixes.md) | An import that is dropped for room can leave a final, empty window. A scraped gap with a restart, some custom logs and some StatsD sets miscount with no flag. |
-| [a-tail-that-waited-for-a-paused-agent](a-tail-that-waited-for-a-paused-agent.md) | If its agent pauses across a close, a recorder's last 250 ms count in the next minute. |
-| [stops-that-outlived-a-deploy](stops-that-outlived-a-deploy.md) | A minority that crashes before it has saved the return of stopped nodes may pass for a quorum behind a cut. |
-| [quorums-lost-with-one-node](quorums-lost-with-one-node.md) | If a node dies in an outage during an upgrade from be262857, or at 70% loss, the rest can have no quorum until `forget`. |
+| [stops-that-outlived-a-deploy](stops-that-outlived-a-deploy.md) | A minority whose disks took no save for over an epoch, and which then crashes, may pass for a quorum behind a cut. |
+| [a-final-minute-ahead-of-its-rows](a-final-minute-ahead-of-its-rows.md) | If a returning node's rows take over 40 s to rise, its live answers add to a final minute with no sign. |
+| [marks-of-dropped-rows](../marks-of-dropped-rows.md) | A dated sum that reaches a full node over two minutes late can be dropped with no sign, if another region dated as many writes to that hour. Nodes with a quarter of one peer's room leave all rows to it, and the history then has one copy. |
+| [a-vote-that-two-log-lines-won](a-vote-that-two-log-lines-won.md) | Numbered log fields are misread with no flag if most lines have an empty column, or every user's name has a blank. |
+| [a-start-time-that-hid-a-scraped-gap](a-start-time-that-hid-a-scraped-gap.md) | A scraped gap is not flagged if its total is under about 10,000, and the exporter dates it as new. |
+| [a-move-that-is-undone](a-move-that-is-undone.md) | Windows can wait for a running node that changed folders after crashes. |
 | [measuring-0.2.0](../measuring-0.2.0.md#random-faults) | Among thousands of sites, a cut-off side can expect a few more nodes than exist. |
 | [the-fleets-problems](../the-fleets-problems.md) | With about 900 crashed names, `members` can run out of time, and count half of the running nodes as unheard. |
 | [sums-that-outlived-their-parts](sums-that-outlived-their-parts.md) | A day that e10c37fd had half evicted can lose late writes. |
-| [envoys-failed-calls-passed](envoys-failed-calls-passed.md) | Costs that Envoy reports 8 s or more after admitting a request make a rate's minutes swing between 0.1 and 1.6 of the limit. |
+| [costs-after-slow-replies-swung](costs-after-slow-replies-swung.md) | An Envoy route that asks with a cost of 1 and charges after the reply looks like two requests. |
 | [retries-after-a-crash-on-a-full-disk](retries-after-a-crash-on-a-full-disk.md) | After a second restart, numbers below a lost write get 400 again. |
 | [namesakes-whose-seats-were-lost](namesakes-whose-seats-were-lost.md) | After most disks are lost at once, later minutes stay owed until `forget`. Its test accepts that wait. |
 | [wakes-at-heavy-loss](wakes-at-heavy-loss.md) | At 60% loss nodes take so much CPU that some schedules cannot be simulated in three minutes. |
