@@ -7,6 +7,7 @@ import (
 
 	"peerstat/internal/base/clock"
 	"peerstat/internal/protocol/engine"
+	"peerstat/internal/protocol/link"
 	"peerstat/internal/testtool"
 	"peerstat/lab/aim"
 	"peerstat/lab/scenario"
@@ -107,4 +108,25 @@ func TestAHubThatIsLateFindsEverySpokeThatItKnows(t *testing.T) {
 		st.Add(scenario.Freeze(hub, st.span(-3*time.Second, 4200*ms))...)
 		play(t, st.Scenario)
 	})
+}
+
+// The region is cut off, so that its leaves have no total when they first poll.
+func TestALeafFirstPollsOnlyItsLead(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	st, cell := lossless(t, 0)
+	st.impair(scenario.Cut(scenario.Nodes(st.Region(cell[0])...), st.span(-100*ms, 2*time.Second)))
+	f := start(t, st.Scenario)
+	f.until(f.midway(1))
+	f.keepTraces()
+	f.until(f.Close(st.Warmup) + 950*ms)
+	var polled []engine.Role
+	for _, m := range f.traceOf(last(cell), st.Warmup).Messages {
+		if m.Kind == link.KindState {
+			polled = append(polled, m.Role)
+		}
+	}
+	if !slices.Equal(polled, []engine.Role{engine.Parent}) {
+		t.Errorf("it polled %v", polled)
+	}
 }

@@ -149,15 +149,16 @@ func TestTheSeriesShardOfAHeadlinesMakerFindsItsOneLink(t *testing.T) {
 	}))
 }
 
-// A node wakes 9.6 s after the close, in a region that reaches the fleet over two slow links. Only its series shards are counted.
+// A node wakes 9.6 s after the close, in a region that reaches the fleet over two slow links.
+// It closes its series shards only after their totals have come, and a revision for it would not reach every reader.
 func TestAVeryLateRevisionOfASeriesShardReachesEveryReader(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A very late node can leave readers behind slow links on other labelled figures", `ends on other series`, untilOneFails(100, func(t *testing.T, draw uint64) {
+	for draw := range uint64(3) {
 		s := scenario.Shaped(9230429)
 		s.Seed, s.Thorough = s.Seed+draw*7919, true
 		playWithSeries(t, s)
-	}))
+	}
 }
 
 // A quarter of the nodes are back just before the last call, so their parts come late in every series shard.
