@@ -6,8 +6,9 @@
 
 **Wrong guess.** We had blamed the successor's own first sighting.
 
-**Fix.** Such a datagram shows only that its process was up 30 s earlier, and only if it had been heard by then.
+**Fix.** The process must be heard for 5 s, which the end of a stop does not take. The restart is dated at its first datagram, or 30 s before its last.
+We first asked for 30 s, the longest stop. But a starved node that is heard late would then depart while it runs.
 
 **Tests.** `faults.TestANodeThatOnlyEverStoppedCleanlyIsNotAwaitedBesideItself` and `roster.TestAStoppedNodeThatIsHeardRunsUnlessItHasStoppedAgain`.
 
-**Cost.** If a restart's announcement is lost and no total has the node, peers learn of it up to 30 s later.
+**Cost.** If a restart's announcement is lost and no total has the node, peers learn of it up to 5 s later. A second stop that goes on for over 5 s after a heal can still pass for a restart.

@@ -193,9 +193,9 @@ type caller struct {
 }
 
 // Heard takes each datagram. One that a stopped node sends after any stop would be over is a new process's, whose word of its start may have been lost.
-// That one may be stopping in its turn, so it is only known to have been up a whole stop earlier.
+// That one may be stopping in its turn, so it must be heard for longer than the end of a stop takes, and is dated from before that.
 func (r *Roster) Heard(from link.Sender) {
-	const longestStop = 30 * time.Second
+	const longestStop, stopEndsIn = 30 * time.Second, 5 * time.Second
 	for _, h := range r.shards {
 		if !h.prefix.Has(from.ID) {
 			continue
@@ -209,8 +209,8 @@ func (r *Roster) Heard(from link.Sender) {
 			c = caller{from.Boot, from.Sent}
 			r.callers[from.ID] = c
 		}
-		if wasUp := from.Sent - longestStop; wasUp >= c.since && wasUp > h.closeOf(h.epochOf(e.stamp)) {
-			e.state, e.stamp, e.missed, e.until, e.stop = up, millis(wasUp), 0, 0, stop{}
+		if wasUp := from.Sent - longestStop; from.Sent >= c.since+stopEndsIn && wasUp > h.closeOf(h.epochOf(e.stamp)) {
+			e.state, e.stamp, e.missed, e.until, e.stop = up, millis(max(wasUp, c.since)), 0, 0, stop{}
 			r.learn(h, []entry{e}, r.closed+1)
 		}
 	}
