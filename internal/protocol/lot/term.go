@@ -13,7 +13,18 @@ const Term = 64
 type Tree struct {
 	Epoch int64
 	Lane  uint8
+	// Spared is the last of the hubs in any lane but the headline's.
+	Spared Spared
 }
+
+// Spared is a region that is to have no series shard's root. The zero value is none.
+type Spared struct {
+	Region uint32
+	IsSet  bool
+}
+
+// beyondAnyDraw is a worse place than any region can draw.
+const beyondAnyDraw = 1 << 10
 
 // Point returns the node hash that a region's best node is nearest to.
 func (t Tree) Point(region uint32) uint64 {
@@ -25,7 +36,6 @@ func (t Tree) RegionPoint() uint32 { return uint32(ident.Mix(uint64(t.Epoch/Term
 
 // PlaceAfterHubs returns the place of a region that only some nodes know. It goes by the id, so contacts lead to ever better ones.
 func (t Tree) PlaceAfterHubs(region uint32) Place {
-	const beyondAnyDraw = 1 << 10
 	return Place{beyondAnyDraw + float64(region^t.RegionPoint())}
 }
 
@@ -39,6 +49,8 @@ func (t Tree) PlaceOf(region uint32, size int) Place {
 	scale := bits.Len(uint(size))
 	if t.Lane == 0 {
 		scale *= headlineBias
+	} else if t.Spared == (Spared{region, true}) {
+		return Place{beyondAnyDraw - 1}
 	}
 	return Draw{Epoch: t.Epoch / Term, Lane: t.Lane}.PlaceOf(region, 1<<min(scale, 62))
 }

@@ -93,6 +93,7 @@ func treeOf(y key) lot.Tree { return lot.Tree{Epoch: y.epoch, Lane: uint8(y.lane
 // rootSite returns where the root and the deputy of a record's lane are, among the regions that a total has.
 func (sv *Service) rootSite(t *total.Total, y key) site {
 	tree := treeOf(y)
+	tree.Spared = sv.Roster.Spared(y.epoch)
 	var best site
 	var bestPlace lot.Place
 	for _, r := range sv.serving(t.Hubs()) {
