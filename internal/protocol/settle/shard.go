@@ -103,7 +103,14 @@ func (s *Service) shard(name Shard) *shard {
 }
 
 func (sh *shard) search(key Key) (int, bool) {
-	return slices.BinarySearchFunc(sh.rows, key, func(e entry, key Key) int { return e.Compare(key) })
+	at := sort.Search(len(sh.rows), func(i int) bool {
+		e := &sh.rows[i]
+		if e.Span == key.Span && e.Start != key.Start { // as in most steps, and far quicker
+			return e.Start > key.Start
+		}
+		return e.Compare(key) >= 0
+	})
+	return at, at < len(sh.rows) && sh.rows[at].Key == key
 }
 
 // runs yields the rows of each span that has any, oldest first.
