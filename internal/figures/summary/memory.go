@@ -6,7 +6,7 @@ import "slices"
 // which holds for a node's readings of an epoch, for any sum of summaries, and for a period across its metric shards.
 // Metrics fold to keep within it, so no total changes. Those that never fold have a ceiling of their own.
 const (
-	// exactMemory is for the metrics that stay exact. It admits any one counter that is within its own ceilings,
+	// exactMemory is for the metrics that stay exact. It admits a counter of 250,000 series with 134 bytes of labels each,
 	// or 250,000 counter series and 20,000 distributions that each have a UUID as a label's value.
 	exactMemory = 64 << 20
 	// foldedMemory is what the other metrics share.
@@ -21,10 +21,10 @@ var memoryBudgets = budgets{exact: exactMemory, all: exactMemory, folded: folded
 
 // memory returns what the metric's series take of the ceiling. An hour's quarters are free, or it would fold where its minutes do not.
 func (m *Metric) memory() int {
-	bytes := seriesMemory * len(m.Series)
+	bytes := 0
 	for i := range m.Series {
 		s := &m.Series[i]
-		if bytes += len(s.Labels.text); !s.isWeightOnly() {
+		if bytes += s.Labels.memory(); !s.isWeightOnly() {
 			bytes += memoryOf(s.digest)
 		}
 	}
@@ -33,6 +33,13 @@ func (m *Metric) memory() int {
 	}
 	return bytes
 }
+
+// usualText is the most that each series of a counter at its ceilings has. Text beyond that counts threefold:
+// it is in each encoding too, of which an epoch has several at once.
+const usualText = maxMetricLabels / maxWindowSeries
+
+// memory returns what a series with these labels takes of the ceiling, beside its digest.
+func (l Labels) memory() int { return seriesMemory + len(l.text) + 2*max(len(l.text)-usualText, 0) }
 
 func memoryOf(d digest) int {
 	if _, isPacked := d.(*packedSpread); isPacked {
@@ -132,7 +139,7 @@ func (t *tally) memory() int {
 	if t.Kind == Gauge || t.neverFolds || len(t.cells) < 2 {
 		return 0
 	}
-	return t.text + t.packed + len(t.cells)*(seriesMemory+digestMemory*oneIf(t.Kind.Plain() != Counter))
+	return t.bytes + t.packed + len(t.cells)*digestMemory*oneIf(t.Kind.Plain() != Counter)
 }
 
 // count adds a tally's memory to that of the readings, or with a sign of -1 takes it off.

@@ -81,7 +81,7 @@ func TestANodesReadingsFoldToTheCeilingOnMemory(t *testing.T) {
 }
 
 func TestAPeriodFoldsItsChangingMetricsToTheCeilingOnMemory(t *testing.T) {
-	const steady, changing, epochs = 13_000, 2500, 4
+	const steady, changing, epochs = 5000, 900, 4
 	names := floodNames(3)
 	var sum *Period
 	for epoch := range int64(epochs) {
@@ -114,7 +114,7 @@ func TestAPeriodFoldsItsChangingMetricsToTheCeilingOnMemory(t *testing.T) {
 }
 
 func TestAStoredRowOverTheCeilingOnMemoryIsReadWhole(t *testing.T) {
-	const series = 14_000
+	const series = 5000
 	stored := &Summary{Head: spanHead(1, 1)}
 	for _, name := range floodNames(3) {
 		var r Readings

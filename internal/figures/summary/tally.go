@@ -19,7 +19,7 @@ type tally struct {
 	index  map[Labels]int // of cells, once they are too many to search
 	cost   int            // of cells
 	labels int            // likewise
-	text   int            // the bytes of those
+	bytes  int            // the memory of cells with those labels
 	// loose and packed are the memory of the cells' streams, beside digestMemory for each. One that has over mostLoose is shrunk, unless that is zero.
 	loose, packed, mostLoose int
 	folds                    []fold
@@ -135,7 +135,7 @@ func (t *tally) place(labels Labels) int {
 		t.index[labels] = len(t.cells)
 	}
 	t.cells, t.cost, t.labels = append(t.cells, cell{labels: labels}), t.cost+labels.cost(), t.labels+labels.count()
-	t.text += len(labels.text)
+	t.bytes += labels.memory()
 	return len(t.cells) - 1
 }
 
@@ -158,7 +158,7 @@ func (t *tally) fold(room int, sieves *int) {
 	}
 	t.folded = true
 
-	t.cells, t.cost, t.labels, t.text, t.loose, t.packed = t.cells[:0], 0, 0, 0, 0, 0
+	t.cells, t.cost, t.labels, t.bytes, t.loose, t.packed = t.cells[:0], 0, 0, 0, 0, 0
 	if clear(t.index); len(old) > 4*(room+maxFoldGap) { // The tables will never be so large again.
 		t.cells, t.index = nil, nil
 	}

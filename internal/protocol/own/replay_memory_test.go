@@ -11,7 +11,7 @@ import (
 	"peerstat/internal/protocol/settle/body"
 )
 
-// Each entry takes 10 KB in the log, and 10 MB as series. The first epoch comes again, as after the clock has gone back.
+// Each entry takes few bytes in the log, and megabytes as series. The first epoch comes again, as after the clock has gone back.
 func TestAReplayAddsUpHeavyEpochsAsItGoes(t *testing.T) {
 	labels, counters := map[string]string{}, map[string]uint64{}
 	for i := range 8 {
@@ -23,7 +23,7 @@ func TestAReplayAddsUpHeavyEpochsAsItGoes(t *testing.T) {
 	p, epochs := replay{origin: summary.Origin{ID: ident.Of("r", "a")}}, []int64{1, 2, 3, 4, 5, 6, 1}
 	for _, epoch := range epochs {
 		e := entry{epoch: epoch, place: body.Place{Expected: 1}}
-		for i := range 5 {
+		for i := range 2 {
 			labels["id"] = fmt.Sprint(i)
 			set, _ := summary.NewLabels(labels)
 			e.Batches = append(e.Batches, &summary.Batch{Labels: set, Counters: counters})
@@ -48,7 +48,7 @@ func TestAReplayAddsUpHeavyEpochsAsItGoes(t *testing.T) {
 			total += m.Total().Int64()
 		}
 	}
-	if want := int64(5 * len(counters) * len(epochs)); total != want || w.NodeEpochs != 6 {
+	if want := int64(2 * len(counters) * len(epochs)); total != want || w.NodeEpochs != 6 {
 		t.Errorf("the row has %d of %d, in %d node-epochs", total, want, w.NodeEpochs)
 	}
 }

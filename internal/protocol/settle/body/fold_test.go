@@ -35,7 +35,7 @@ func TestBodiesThatTakeMuchMemoryAreAddedUpSooner(t *testing.T) {
 	for i := range 1000 {
 		counters[fmt.Sprint("c", i)] = 1
 	}
-	for i := range 10 {
+	for i := range 4 {
 		labels["id"] = fmt.Sprint(i)
 		set, _ := summary.NewLabels(labels)
 		if err := r.Add(&summary.Batch{Labels: set, Counters: counters}); err != nil {
