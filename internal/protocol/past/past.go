@@ -85,6 +85,8 @@ type Reader struct {
 	reads   []*read
 	windows map[uint64]*sharedWindow
 	adding  recall.Queue
+	// rejoining has one large total at a time be decoded from its live rows. A read fetches those of twelve epochs at once.
+	rejoining body.Turns
 	// unheld is the newest epoch whose series shards the replicas have been found to lack, and until when that is believed.
 	unheld struct {
 		epoch int64

@@ -50,28 +50,39 @@ func (p *Reader) fetchFinal(q recall.Query, done func([][]byte, error)) {
 
 // fetchRows reads a series shard's total from its live rows, as one layer. Metric shard 0 says which other metric shards there are.
 func (p *Reader) fetchRows(q recall.Query, done func([][]byte, error)) {
-	p.fetchMetricShard(q, 0, func(first *summary.Summary, counts *body.Body, failure error) {
-		parts, left := []*summary.Summary{first}, 1
+	p.fetchMetricShard(q, 0, func(first settle.Row, counts *body.Body, failure error) {
+		parts, left := []settle.Row{first}, 1
 		end := func() {
-			var layer []byte
 			switch left--; {
 			case left > 0:
 			case failure != nil:
 				done(nil, failure)
 			default:
-				p.Recall.Offload(func() { layer = summary.Rejoin(parts).Append(nil) }, func() { done([][]byte{layer}, nil) })
+				p.rejoin(parts, done)
 			}
 		}
 		for _, metricShard := range summary.MetricShardsOf(q.Names) {
 			if failure == nil && metricShard > 0 && counts.HasMetricShard(metricShard) {
 				left++
-				p.fetchMetricShard(q, metricShard, func(part *summary.Summary, _ *body.Body, err error) {
+				p.fetchMetricShard(q, metricShard, func(part settle.Row, _ *body.Body, err error) {
 					parts, failure = append(parts, part), cmp.Or(failure, err)
 					end()
 				})
 			}
 		}
 		end()
+	})
+}
+
+func (p *Reader) rejoin(rows []settle.Row, done func([][]byte, error)) {
+	var layer []byte
+	var err error
+	p.Recall.Offload(func() { layer, err = p.rejoining.RejoinSeriesShard(rows) }, func() {
+		if err != nil {
+			done(nil, err)
+		} else {
+			done([][]byte{layer}, nil)
+		}
 	})
 }
 
@@ -94,7 +105,7 @@ func (p *Reader) liveKey(q recall.Query) settle.Key {
 	return settle.LiveKey(p.Epochs, q.Total.Epoch, uint8(q.Lane), q.Version)
 }
 
-func (p *Reader) fetchMetricShard(q recall.Query, metricShard int, done func(*summary.Summary, *body.Body, error)) {
+func (p *Reader) fetchMetricShard(q recall.Query, metricShard int, done func(settle.Row, *body.Body, error)) {
 	key := p.liveKey(q)
 	key.MetricShard = uint8(metricShard)
 	p.readPage(key.Shard(), q.Total.Epoch, func(rows []settle.Row, err error) {
@@ -103,16 +114,16 @@ func (p *Reader) fetchMetricShard(q recall.Query, metricShard int, done func(*su
 			if metricShard == 0 {
 				p.noteSubstitute(key, rows)
 			}
-			done(nil, nil, cmp.Or(err, recall.ErrNotHeld))
+			done(settle.Row{}, nil, cmp.Or(err, recall.ErrNotHeld))
 			return
 		}
-		var part *summary.Summary
+		var part summary.Head
 		var counts *body.Body
-		p.Recall.Offload(func() { part, counts, err = body.ReadSeriesShard(rows[at].Body) }, func() {
+		p.Recall.Offload(func() { part, counts, err = body.PeekSeriesShard(rows[at].Body) }, func() {
 			if err == nil && (part.Fingerprint != q.Version || part.Epoch != q.Total.Epoch) {
 				err = recall.ErrNotHeld
 			}
-			done(part, counts, err)
+			done(rows[at], counts, err)
 		})
 	})
 }

@@ -128,8 +128,11 @@ func (s *Service) ReadAnswers(first, last int64, fromReplicas bool, done func([]
 }
 
 // Verbatim is the Step of a Query whose result is the shard's rows of single epochs, as they are.
-// Live rows of several epochs give ErrTooLarge if they would not fit one message, and can then be read an epoch at a time.
+// Live rows of several epochs give ErrTooLarge if they take over maxPage, and can then be read an epoch at a time.
 const Verbatim = -1
+
+// A reader holds the pages of all metric shards at once, for the sake of one epoch.
+const maxPage = 2 << 20
 
 func (q Query) verbatim(index []entry, store Store) (rows []Row, missed misses, err error) {
 	var keys []Key
@@ -139,12 +142,13 @@ func (q Query) verbatim(index []entry, store Store) (rows []Row, missed misses, 
 		}
 	}
 	canBeSplit := q.Shard != AnswersShard && len(keys) > 0 && keys[0].Period != keys[len(keys)-1].Period
+	var bytes int64
 	for _, key := range keys {
-		if rows = append(rows, missed.get(store, key)...); canBeSplit && bytesOf(rows) > maxResult {
+		if bytes += store.Size(key); canBeSplit && bytes > maxPage {
 			return nil, missed, ErrTooLarge
 		}
 	}
-	if missed.unread != nil {
+	if rows = missed.get(store, keys...); missed.unread != nil {
 		err = ErrUnreached
 	}
 	return rows, missed, err

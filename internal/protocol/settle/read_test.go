@@ -53,13 +53,15 @@ func (c counting) Get(key Key) (Row, error) {
 	return Row{Key: key, Weight: 1, Body: make([]byte, 1<<20)}, nil
 }
 
+func (counting) Size(Key) int64 { return 1 << 20 }
+
 func TestLiveRowsThatCannotFitAMessageAreNotAllLoaded(t *testing.T) {
 	var index []entry
 	for i := range uint32(40) {
 		index = append(index, entry{Key: LiveKey(testEpochs, int64(i/10), uint8(i%10), 1), weight: 1})
 	}
 	read, q := 0, Query{Shard: TopShard(0), To: never, Step: Verbatim}
-	if _, _, err := q.answer(index, nil, counting{read: &read}, nil); !errors.Is(err, ErrTooLarge) || read > 8 {
+	if _, _, err := q.answer(index, nil, counting{read: &read}, nil); !errors.Is(err, ErrTooLarge) || read > 0 {
 		t.Errorf("%d MiB were loaded, for the result %v", read, err)
 	}
 	q.To = EpochOf(testEpochs, 1).Start

@@ -26,23 +26,51 @@ func SplitSeriesShard(total *summary.Summary, expects summary.Expectation) [sett
 
 func isSeriesShard(encoded []byte) bool { return len(encoded) > 0 && encoded[0] == seriesShardMark }
 
-// ReadSeriesShard returns the metric shard of a series shard's total that a live row holds, and the row's counts.
-func ReadSeriesShard(encoded []byte) (part *summary.Summary, counts *Body, err error) {
+// PeekSeriesShard is ReadSeriesShard for only the head of the total.
+func PeekSeriesShard(encoded []byte) (head summary.Head, counts *Body, err error) {
+	counts, rest, err := cutSeriesShard(encoded)
+	if err == nil {
+		head, err = summary.DecodeHead(rest)
+	}
+	return head, counts, err
+}
+
+func cutSeriesShard(encoded []byte) (counts *Body, total []byte, err error) {
 	r := wire.NewReader(fullest(encoded))
 	mark, inner := r.Byte(), r.Bytes(len(encoded))
 	if mark != seriesShardMark || isSeriesShard(inner) {
 		return nil, nil, wire.ErrMalformed
 	}
-	if counts, err = Decode(inner); err != nil {
+	counts, err = Decode(inner)
+	return counts, r.Rest(), err
+}
+
+// ReadSeriesShard returns the metric shard of a series shard's total that a live row holds, and the row's counts.
+func ReadSeriesShard(encoded []byte) (part *summary.Summary, counts *Body, err error) {
+	counts, rest, err := cutSeriesShard(encoded)
+	if err != nil {
 		return nil, nil, err
 	}
-	if part, err = summary.Decode(r.Rest()); err != nil {
+	if part, err = summary.Decode(rest); err != nil {
 		return nil, nil, err
 	}
 	if first, last := counts.Span(); counts.period == nil || first != last || first != part.Epoch || part.Epochs > 0 || part.Prefix != ident.Fleet {
 		return nil, nil, wire.ErrMalformed
 	}
 	return part, counts, nil
+}
+
+// RejoinSeriesShard returns the encoded total that some of its live rows make up, of which there must be at least one.
+func (t *Turns) RejoinSeriesShard(rows []settle.Row) ([]byte, error) {
+	defer t.Take(bytesOf(rows))()
+	parts := make([]*summary.Summary, len(rows))
+	for i, row := range rows {
+		var err error
+		if parts[i], _, err = ReadSeriesShard(row.Body); err != nil {
+			return nil, err
+		}
+	}
+	return summary.Rejoin(parts).Append(nil), nil
 }
 
 // HasMetricShard reports whether a live total has anything in a metric shard, given its row of shard 0.
