@@ -146,6 +146,8 @@ type fleet struct {
 	// written has the minute of each write, by its number.
 	written []int64
 	bytes   int
+	// delay, if not nil, returns how much longer a datagram takes just now.
+	delay func() time.Duration
 	// heavy, if not nil, has every row count as a large one.
 	heavy *heavyLoad
 	// misreads, if not nil, picks the rows that are added up as empty ones, as by an earlier release.
@@ -367,6 +369,9 @@ func (n *testNode) Transmit(to netip.AddrPort, payload []byte) {
 	delay := time.Millisecond
 	if o.ID.Region != n.ID.Region {
 		delay = 50 * time.Millisecond
+	}
+	if f.delay != nil {
+		delay += f.delay()
 	}
 	payload = slices.Clone(payload)
 	f.after(delay, func() {

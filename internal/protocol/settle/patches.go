@@ -171,6 +171,16 @@ func (s *Service) patchAnswered(t *tie, q *request, a *response) (rests bool) {
 	return rests
 }
 
+// doubtPatch has the row of a patch that got no reply offered before it is sent again. A busy peer has often taken it.
+func (sh *shard) doubtPatch(t *tie, q *request) {
+	if q.patch == nil {
+		return
+	}
+	if e := sh.find(q.patch.Key); e != nil && e.weight == q.patch.Weight {
+		e.unsent, e.unsure, t.kept = e.unsent&^t.bit, e.unsure|t.bit, nil
+	}
+}
+
 // forgetBases frees the bodies that no patch is about to need.
 func (s *Service) forgetBases() {
 	s.sender.lastPatch = nil

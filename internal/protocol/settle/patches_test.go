@@ -243,3 +243,43 @@ func TestAFullStoreEvictsNoRecentMinuteWhileItPacksThem(t *testing.T) {
 		t.Errorf("%d rows were evicted", n.service.Status().Evicted)
 	}
 }
+
+// The peer takes the patch, and its replies are lost for longer than the sender waits.
+func TestAPatchWhoseReplyIsLostIsNotSentAgain(t *testing.T) {
+	const size = 200 << 10
+	f, from, to, key := largePair(t)
+	to.serveRows = func(s *Service, from link.Sender, body []byte) {
+		if len(body) > size {
+			body = slices.Concat([]byte{^body[0]}, body[1:]) // The sender has no call of that id.
+		}
+		s.serveSync(from, wire.NewReader(body))
+	}
+	f.bytes = 0
+	from.service.Put(Row{Key: key.minutesAgo(9), Weight: 1, Body: noise(1, size)})
+	if f.run(time.Minute); to.store.rows[key.minutesAgo(9)].Weight == 0 || f.bytes > size*3/2 {
+		t.Errorf("%d bytes were sent", f.bytes)
+	}
+}
+
+// The hosts turn busy just after the row has set out, and then datagrams wait for the CPU as timers do.
+func TestBusyHostsDoNotTakeTheirOwnDelayForAQueue(t *testing.T) {
+	f, from, to, key := largePair(t)
+	f.bytes = 0
+	f.delay = func() time.Duration {
+		if f.bytes > 200<<10 {
+			return 40 * time.Millisecond
+		}
+		return 0
+	}
+	from.service.Put(Row{Key: key.minutesAgo(9), Weight: 1, Body: noise(1, 4<<20)})
+	for range 3 * beat / time.Second {
+		for range 3 {
+			from.link.NoteTimer(100 * time.Millisecond)
+		}
+		from.service.Answered(testEpochs.At(f.now.Wall)-1, true)
+		f.run(time.Second)
+	}
+	if to.store.rows[key.minutesAgo(9)].Weight == 0 {
+		t.Errorf("4 MB have not arrived in %v", 3*beat)
+	}
+}

@@ -261,6 +261,7 @@ func (s *Service) answered(sh *shard, t *tie, q *request, r *reply) {
 		return
 	}
 	if r == nil {
+		sh.doubtPatch(t, q)
 		return
 	}
 	a := readResponse(r.Reader)
