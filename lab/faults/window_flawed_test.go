@@ -46,14 +46,12 @@ func withAnUnusableMinute(t *testing.T) (*importers, func() sales) {
 
 func TestARowThatCannotBeReadIsOwedOnce(t *testing.T) {
 	t.Parallel()
-	known.Bug(t, "A row that cannot be read is owed twice", "owes 12 node-epochs", func(t *testing.T) {
-		_, read := withAnUnusableMinute(t)
-		if r := read(); r.Window == nil || r.Final {
-			known.Errorf(t, "the minute has %v", r)
-		} else if r.Window.Owed != 6 {
-			t.Errorf("one node's minute owes %d node-epochs", r.Window.Owed)
-		}
-	})
+	_, read := withAnUnusableMinute(t)
+	if r := read(); r.Window == nil || r.Final {
+		t.Errorf("the minute has %v", r)
+	} else if r.Window.Owed != 6 {
+		t.Errorf("one node's minute owes %d node-epochs", r.Window.Owed)
+	}
 }
 
 func TestForgetEndsTheWaitForARowThatCannotBeRead(t *testing.T) {

@@ -91,6 +91,14 @@ func (p *Period) Naming(debtors ...Debtor) *Period {
 // Debtors returns what Naming gave the period, or its parts.
 func (p *Period) Debtors() []Debtor { return p.debtors }
 
+// owedTwice returns how many of the nodes that an epoch lacks are also awaited for a row that cannot be read. Such a debtor has no name.
+func (p *Period) owedTwice(epoch int64, lacked int) (nodes int) {
+	for _, d := range p.debtors {
+		nodes += oneIf(d.Name == "" && !d.Lasting && !p.Covers(epoch).Has(d.Nodes.First()))
+	}
+	return min(nodes, lacked, at(p, p.nodes, epoch).awaited)
+}
+
 // addDebts gives a census of the processes' own period what that says of the nodes which have not delivered.
 func (c *Census) addDebts(own *Period, lacks func(epoch int64) int) {
 	var sum Census
@@ -98,7 +106,7 @@ func (c *Census) addDebts(own *Period, lacks func(epoch int64) int) {
 		a, lacked := at(own, own.nodes, epoch), lacks(epoch)
 		lapses := a.Lapsing > 0 && lacked > 0
 		next := Census{Epochs: 1, Lapses: oneIf(lapses || a.lasting > 0), WrittenOff: a.writtenOff, offAtFirst: a.writtenOff, staysOff: a.staysOff}
-		if nodes := max(lacked+a.awaited, a.lasting); nodes > 0 {
+		if nodes := max(lacked+a.awaited-own.owedTwice(epoch, lacked), a.lasting); nodes > 0 {
 			next.Debts = &Debts{min(nodes, MaxNodes), firstDebtors(append(uncovered(own.Covers(epoch), lapses), own.debtors...))}
 		}
 		sum = sum.then(next)

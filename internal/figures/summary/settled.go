@@ -77,6 +77,10 @@ func Settle(first, last int64, own, live *Period) (Settled, error) {
 	if cmp.Or(cmp.Compare(other.Owed, w.Owed), other.Unheard-w.Unheard) < 0 && !hides || standsIn {
 		w.Census, counter = other, sides[1]
 	}
+	for i, e := range expected {
+		twice := int64(sides[0].owedTwice(first+int64(i), lacked(first+int64(i), e)))
+		settled.OwnOwed, w.Owed = settled.OwnOwed-twice, w.Owed-twice*int64(oneIf(counter == sides[0]))
+	}
 	w.addDebts(sides[0], func(epoch int64) int {
 		e := expected[epoch-first]
 		if sides[0].Covers(epoch) == nil && attended(0, epoch).counted == 0 { // No row has come yet, which does not show that every node is late.

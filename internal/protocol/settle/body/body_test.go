@@ -181,8 +181,8 @@ func TestARowThatDoesNotFitIsOwedAndSpoilsNoOther(t *testing.T) {
 		var s historyShards
 		s.addTree([]settle.Row{{Key: settle.Key{Period: minute}, Body: must(figures.Add(rows))}}, func(int) bool { return true })
 		s[0] = append(s[0], settle.Row{Key: settle.Key{Source: settle.Source{Level: settle.Live}, Period: settle.EpochOf(figures.Epochs, first)}, Body: bad})
-		// The node's six epochs are owed once since no row counts them, and once by the stand-in, which alone would show a dated row.
-		if w, sums := s.read(minute); sums != [2]int64{12, 6} || w.Owed != 6+6 || w.Debts.Count() == 0 || w.Debts.Debtors[0].Nodes != key.ID.Prefix(ident.RangeDepth) {
+		// No row counts the node's six epochs, and the stand-in awaits them, which alone would show a dated row. They are owed once.
+		if w, sums := s.read(minute); sums != [2]int64{12, 6} || w.Owed != 6 || w.Debts.Count() != 1 || w.Debts.Debtors[0].Nodes != key.ID.Prefix(ident.RangeDepth) {
 			t.Errorf("%v in %+v", sums, w.Census)
 		}
 	}
