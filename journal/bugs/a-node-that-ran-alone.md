@@ -20,4 +20,4 @@
 
 **Cost.** About 20 bytes in such a node's rows, in a trailing field that earlier releases ignore.
 
-**What is left.** Rows that an earlier release made or added up lack the field. Two fleets of several nodes that were founded apart still pay each other's debts when they meet.
+**What is left.** Rows that an earlier release made or added up lack the field. For fleets of several nodes, see [a pair that ran alone](a-pair-that-ran-alone.md).

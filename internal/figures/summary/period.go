@@ -21,8 +21,7 @@ type Period struct {
 	first  int64
 	nodes  []attendance   // for each epoch from first on
 	covers []ident.Ranges // likewise, or nil
-	// sure is covers without the vacant ids of nodes that ran alone, or nil if it has none of those.
-	sure   []ident.Ranges
+	sure   sureCovers
 	slices [MetricShards]periodMetricShard
 	// debtors name the awaited and the lasting processes of any of the epochs.
 	debtors []Debtor
@@ -410,7 +409,7 @@ func (p *Period) MetricShard(i int) *Period {
 // Regional returns the period of one region's processes as that region's, so that it expects only the region's nodes.
 func (p *Period) Regional() *Period {
 	regional := *p
-	regional.nodes, regional.covers, regional.sure = slices.Clone(p.nodes), nil, nil
+	regional.nodes, regional.covers, regional.sure = slices.Clone(p.nodes), nil, sureCovers{}
 	for i, a := range p.nodes {
 		regional.nodes[i].Expectation = Expectation{Nodes: a.InRegion}
 	}

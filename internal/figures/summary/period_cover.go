@@ -11,7 +11,44 @@ import (
 // some node knows that no other ran. Covers add up as sets, so no node can make up for another. An epoch is owed nothing
 // once its cover has all ids. A cover that grows too long loses ranges, which errs towards owing.
 //
-// A node that has never had a peer takes every other id for vacant. That holds only if no fleet turns out to have run at the time.
+// A fleet takes every id that it does not know for vacant. That holds only if no other fleet turns out to have run at the time.
+// So a small one, such as a new site before it is linked, marks its covers with its size. An epoch that had more nodes trusts only its own ids.
+
+// SmallFleets are the sizes by which covers are marked.
+var SmallFleets = [...]int{1, 3, 7, 15}
+
+// sureCovers has, for each of SmallFleets, the covers without the vacant ids of fleets up to that size. It is nil where those are as for the size before.
+type sureCovers [len(SmallFleets)][]ident.Ranges
+
+func (s sureCovers) each(change func([]ident.Ranges) []ident.Ranges) sureCovers {
+	for i, covers := range s {
+		if covers != nil {
+			s[i] = change(covers)
+		}
+	}
+	return s
+}
+
+func (s sureCovers) append(b []byte) []byte {
+	for size, covers := range s {
+		if covers != nil {
+			b = appendCovers(wire.AppendInt(b, size+1), covers)
+		}
+	}
+	return b
+}
+
+// readSureCovers stops at a 0, after which a later release may add more.
+func readSureCovers(r *wire.Reader, epochs int) (s sureCovers) {
+	for r.Len() > 0 && r.Err() == nil {
+		size := r.Int(len(s))
+		if size == 0 {
+			break
+		}
+		s[size-1] = readCovers(r, epochs)
+	}
+	return s
+}
 
 // Cover returns a period that has nothing but a cover for each epoch from first on.
 func Cover(first int64, covers []ident.Ranges) *Period {
@@ -46,27 +83,27 @@ func (p *Period) Covering(ids ident.Ranges) *Period {
 	return &covering
 }
 
-// Alone returns the period of a node that has never had a peer. Beside a fleet's, it covers only that node.
-func (p *Period) Alone(id ident.ID) *Period {
-	alone := *p
-	alone.sure = nil
+// OfSmallFleet returns the period of a node whose fleet has never had more nodes than SmallFleets has at an index.
+func (p *Period) OfSmallFleet(size int, id ident.ID) *Period {
+	marked := *p
+	marked.sure = sureCovers{}
 	for _, ids := range p.covers {
-		alone.sure = append(alone.sure, ids.Intersect(id.Range()))
+		marked.sure[size] = append(marked.sure[size], ids.Intersect(id.Range()))
 	}
-	return &alone
+	return &marked
 }
 
-// trusted returns the period with only its sure cover in each epoch in which it, or the live answers, count nodes that had peers.
+// trusted returns the period without the vacant ids of each fleet that is too small for the nodes which an epoch expects, or its live answer counts.
 func (p *Period) trusted(live *Period) *Period {
-	if p.sure == nil {
+	if !slices.ContainsFunc(p.sure[:], func(covers []ident.Ranges) bool { return covers != nil }) {
 		return p
 	}
 	trusted := *p
 	trusted.covers = slices.Clone(p.covers)
 	for i, a := range p.nodes {
-		if a.Nodes > 1 || at(live, live.nodes, p.first+int64(i)).counted > 1 {
-			trusted.covers[i] = p.sure[i]
-		}
+		epoch := p.first + int64(i)
+		fits, _ := slices.BinarySearch(SmallFleets[:], max(a.Nodes, at(live, live.nodes, epoch).counted))
+		trusted.covers[i] = p.surelyCovers(fits-1, epoch)
 	}
 	return &trusted
 }
@@ -81,12 +118,13 @@ func (p *Period) UncoveredAfter(epoch int64) *Period {
 		return nil
 	}
 	uncovered := *p
-	uncovered.covers = slices.Clone(p.covers)
-	clear(uncovered.covers[kept:])
-	if p.sure != nil {
-		uncovered.sure = slices.Clone(p.sure)
-		clear(uncovered.sure[kept:])
+	cut := func(covers []ident.Ranges) []ident.Ranges {
+		covers = slices.Clone(covers)
+		clear(covers[kept:])
+		return covers
 	}
+	uncovered.covers = cut(p.covers)
+	uncovered.sure = p.sure.each(cut)
 	return &uncovered
 }
 
@@ -95,16 +133,21 @@ func (p *Period) addCovers(parts []*Period) {
 	if slices.ContainsFunc(parts, func(part *Period) bool { return part.covers != nil }) {
 		p.covers = p.unions(parts, (*Period).Covers)
 	}
-	if slices.ContainsFunc(parts, func(part *Period) bool { return part.sure != nil }) {
-		p.sure = p.unions(parts, (*Period).surelyCovers)
+	for size := range p.sure {
+		if slices.ContainsFunc(parts, func(part *Period) bool { return part.sure[size] != nil }) {
+			p.sure[size] = p.unions(parts, func(part *Period, epoch int64) ident.Ranges { return part.surelyCovers(size, epoch) })
+		}
 	}
 }
 
-func (p *Period) surelyCovers(epoch int64) ident.Ranges {
-	if p.sure == nil {
-		return p.Covers(epoch)
+// surelyCovers returns an epoch's cover without the vacant ids of fleets up to an index of SmallFleets, which may be -1.
+func (p *Period) surelyCovers(size int, epoch int64) ident.Ranges {
+	for ; size >= 0; size-- {
+		if p.sure[size] != nil {
+			return at(p, p.sure[size], epoch)
+		}
 	}
-	return at(p, p.sure, epoch)
+	return p.Covers(epoch)
 }
 
 // unions returns, for each epoch of a sum, the union of one kind of its parts' covers.

@@ -41,7 +41,7 @@ func (p *Period) appendHead(b []byte) []byte {
 func (p *Period) append(b []byte) []byte {
 	figures := func(i int) *Summary { return p.slices[i].figures }
 	b = appendMetricShards(wire.AppendBytes(b, p.appendHead(nil)), blankMetricShard(p.Span()), maxAllLabels, figures, p.reportersWriter())
-	return appendCovers(b, p.sure)
+	return p.sure.append(b)
 }
 
 // nodesWriter appends what is known of a metric's nodes.
@@ -124,8 +124,8 @@ func (wanted Wanted) Period(b []byte) (*Period, error) {
 	for i, s := range figures {
 		p.slices[i].figures = s
 	}
-	if err == nil && p.covers != nil && r.Len() > 0 {
-		p.sure = readCovers(r, len(p.nodes))
+	if err == nil && p.covers != nil {
+		p.sure = readSureCovers(r, len(p.nodes))
 	}
 	if err = cmp.Or(err, r.Err()); err != nil {
 		return nil, err

@@ -102,7 +102,7 @@ func (e *EncodedShards) append(b []byte, mask int) []byte {
 		size += (mask >> i & 1) * (16 + len(shard.figures) + len(shard.nodes))
 	}
 	b = wire.AppendInt(wire.AppendBytes(b, e.counts.appendHead(nil)), mask)
-	sure := appendCovers(nil, e.counts.sure)
+	sure := e.counts.sure.append(nil)
 	b = slices.Grow(b, size+len(sure))
 	for i, shard := range e.shards {
 		if mask&(1<<i) != 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"peerstat/internal/base/ident"
 	"peerstat/internal/base/wire"
 )
 
@@ -167,9 +168,7 @@ func (p *Period) Cut(c Cut) (*Period, bool) {
 	if p.covers != nil {
 		part.covers = p.covers[from:to]
 	}
-	if p.sure != nil {
-		part.sure = p.sure[from:to]
-	}
+	part.sure = p.sure.each(func(covers []ident.Ranges) []ident.Ranges { return covers[from:to] })
 	for i, shard := range p.slices {
 		figures, ok := shard.figures.cut(Cut{c.From, c.To, first, last})
 		part.slices[i], isExact = periodMetricShard{figures, map[Key]timeline[reporters]{}}, isExact && ok

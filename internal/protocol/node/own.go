@@ -26,7 +26,7 @@ func (n *Node) startBook() {
 		HasRoom: func() bool { return n.settlement.HasRoom() }, IsOnDisk: func(key settle.Key) bool { return n.settlement.IsOnDisk(key) },
 		Read: func(q settle.Query, done func([]settle.Row, error)) { n.settlement.Read(q, done) }, IsTooOld: func(key settle.Key) bool { return n.settlement.IsTooOld(key) },
 		IsLast: func(epoch int64) bool { return epoch >= n.calendar.last }, Leaves: func() bool { return n.exit.ForGood() },
-		IsSolitary: func() bool { return n.contacts.Alone() && n.members.IsSolitary() },
+		MostNodes: n.mostNodes, Outgrew: n.members.Outgrew,
 	})
 	if last := n.book.LastAttended(); n.epochs.At(n.now.Wall) < last {
 		n.standing.awaitedFrom = last + 1
@@ -34,6 +34,13 @@ func (n *Node) startBook() {
 	if id, ok := n.book.Former(); ok {
 		n.standing.former = id
 	}
+}
+
+func (n *Node) mostNodes() int {
+	if n.contacts.Alone() {
+		return n.members.MostNodes()
+	}
+	return max(n.members.MostNodes(), 2)
 }
 
 func (n *Node) lacksNodes() bool {

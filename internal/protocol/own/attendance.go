@@ -58,7 +58,7 @@ type attendance struct {
 	// first is the earliest epoch that the node accounts for, if that falls to this process.
 	first int64
 	// vacant is the set of vacant ids that the node covered last. uncovered is the first epoch whose vacant ids it has yet to cover.
-	// waiting is the first epoch in which a neighbour has been silent, or the node has been solitary, so that more ids may prove vacant. Either epoch is zero if there is none.
+	// waiting is the first epoch in which a neighbour has been silent, so that more ids may prove vacant. Either epoch is zero if there is none.
 	vacant             ident.Ranges
 	uncovered, waiting int64
 	// redo is where the next process must begin again after a crash: next and uncovered as they were before any amendment that may not be on a disk.
@@ -66,6 +66,7 @@ type attendance struct {
 	redo     struct{ next, uncovered int64 }
 	unsaved  []settle.Key
 	hold     hold
+	small    smallFleet
 	absences []absence
 	saved    []byte
 }
@@ -173,6 +174,7 @@ func (b *Book) makeUp(first, last int64) {
 // coverVacant returns an epoch's vacant ids, and covers those of earlier epochs that were not known at the time.
 func (b *Book) coverVacant(epoch int64) ident.Ranges {
 	a := &b.attendance
+	b.noteFleet(epoch)
 	vacant, waits := b.host.Names.Vacant(epoch, nil)
 	uncovered, gained := earliest(a.uncovered, epoch), vacant.Minus(a.vacant)
 	if uncovered < epoch { // A newcomer may have come between the node and a neighbour that had fallen silent.
@@ -187,11 +189,7 @@ func (b *Book) coverVacant(epoch int64) ident.Ranges {
 	if a.born != 0 && a.elsewhere != 0 {
 		unborn, uncovered = a.born, min(uncovered, a.elsewhere)
 	}
-	if a.born = 0; b.isSolitary() {
-		waits = true
-	} else if a.waiting != 0 && a.vacant.Union(b.host.ID.Range()).IsAll() { // What it covered by itself counts for nothing beside the others.
-		uncovered = min(uncovered, b.firstInCompany(max(a.waiting, epoch-lateEpochs(b.host.Epochs)), epoch))
-	}
+	a.born = 0
 	lacking := func(epoch int64) ident.Ranges {
 		ids, _ := b.host.Names.Vacant(epoch, a.vacant)
 		if epoch < unborn {
@@ -214,26 +212,6 @@ func (b *Book) coverVacant(epoch int64) ident.Ranges {
 		a.waiting = waiting
 	}
 	return vacant
-}
-
-func (b *Book) isSolitary() bool { return b.host.IsSolitary != nil && b.host.IsSolitary() }
-
-// firstInCompany returns the first of some epochs in which another node may have run, or else the last.
-func (b *Book) firstInCompany(first, last int64) int64 {
-	for ; first < last; first++ {
-		if vacant, _ := b.host.Names.Vacant(first, nil); !vacant.Union(b.host.ID.Range()).IsAll() {
-			break
-		}
-	}
-	return first
-}
-
-// vouching returns a function that says in a body how far the vacant ids that are known now can be trusted.
-func (b *Book) vouching() func(*body.Body) *body.Body {
-	if !b.isSolitary() {
-		return func(covering *body.Body) *body.Body { return covering }
-	}
-	return func(covering *body.Body) *body.Body { return covering.Alone(b.host.ID) }
 }
 
 // hasJoinedOthers reports whether the node's name is new, and other nodes may have run before it.
@@ -367,6 +345,7 @@ func (b *Book) recallAttendance(cfg Config) {
 	if !isOwn {
 		return
 	}
+	b.recallSmallFleet(cfg.Epochs)
 	b.recallDelivered(next, cfg.Epochs)
 	next = cmp.Or(next, b.feeders.joinedIn) // A process that closed no epoch has left its own uncovered.
 	if b.feeders.crashed {

@@ -63,9 +63,10 @@ type Host struct {
 	Leaves func() bool
 	// LacksNodes reports whether the latest answer shows any node to be away.
 	LacksNodes func() bool
-	// IsSolitary, if not nil, reports whether the node has never had a peer.
-	IsSolitary func() bool
-	Names      Names
+	// MostNodes, if not nil, returns the most that the fleet may ever have had. Outgrew returns the first epoch in which it may have had more than some number.
+	MostNodes func() int
+	Outgrew   func(nodes int) int64
+	Names     Names
 	// Put hands a row to settlement.
 	Put func(settle.Row)
 	// Read, HasRoom, IsOnDisk and IsTooOld are those of settle.Service.

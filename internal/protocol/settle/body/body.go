@@ -147,11 +147,11 @@ func (b *Body) Covering(ids ident.Ranges) *Body {
 	return &covering
 }
 
-// Alone returns the body of a process whose node has never had a peer. See summary.Period.Alone.
-func (b *Body) Alone(id ident.ID) *Body {
-	alone := *b
-	alone.period = b.period.Alone(id)
-	return &alone
+// OfSmallFleet returns the body of a process whose fleet has always been small. See summary.Period.OfSmallFleet.
+func (b *Body) OfSmallFleet(size int, id ident.ID) *Body {
+	marked := *b
+	marked.period = b.period.OfSmallFleet(size, id)
+	return &marked
 }
 
 // Resent returns a process's body as it may be sent again in every epoch of some length. See summary.Period.Resent.
