@@ -10,7 +10,7 @@ Testers broke that in six ways, on real agents. Three gave two quorums, and thre
 
 ## The rule
 
-It is in `roster/vote.go`. **A dormant vote counts in no total. It wakes only beside over half of the electorate in which it was cast, with their memory, none of whom knows that it has ended.** Any quorum that went on had one of those. That is the test of dynamic voting (Jajodia and Mutchler), by counts.
+It is in `roster/vote.go`. **A dormant vote counts in no total. It wakes only beside at least half of the electorate in which it was cast, with their memory, none of whom knows that it has ended.** Any quorum that went on had one of those. That is the test of dynamic voting (Jajodia and Mutchler), by counts.
 
 - A vote is dormant once an epoch ends with a total that does not back it, and after a crash. Each node judges its own.
 - A vote ends only when a quorum is about to leave its node out of account. In a fleet of up to 64 the roster says whose, and in a larger one dates do. Nodes say so only while they are out of quorums, so a calm total has no byte of this.
@@ -32,6 +32,7 @@ The two ages in a summary are gone, with the guess from the write log.
 
 **Wrong guesses.** We took two totals in a row for proof against one change of side. But a total is open for an epoch and a half, so one node can carry two across. The first rule had that fault too.
 We also let newcomers be witnesses after one total, which may have crossed a cut. And a dormant voter that is present must count against a quorum, since it may be deaf.
+A tester then showed [three more faults](bugs/a-second-crash-ended-the-quorum.md).
 
 ## Checks
 
@@ -42,8 +43,8 @@ The simulator saves a changed vote at once only with `SavesVotes`. All older tes
 
 ## The price
 
-After an outage in which a node has died, the quorum is back three epochs later than before. If all return it is back at once.
-An operator is needed if, while there is no quorum, half of the voters lose their disks or stop for good, and another dies. That looks just like nodes that have moved away from a quorum which runs on.
+After an outage in which a node has died, the quorum is back three epochs later than before. If all return it is back at once. A clean stop in those epochs can still cost a small fleet its quorum.
+An operator is needed if, while there is no quorum, over half of the voters lose their disks or stop for good, and another dies. That looks just like nodes that have moved away from a quorum which runs on.
 
 ## What is left
 

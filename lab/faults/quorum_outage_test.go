@@ -136,3 +136,53 @@ func TestAVoteIsDueToBeSavedAsSoonAsNodesAreBack(t *testing.T) {
 		}
 	})
 }
+
+// One of three dies. Another crashes just as the quorum ends that one's vote, and is back at once on its own disk.
+func TestACrashSoonAfterADeathLeavesAQuorum(t *testing.T) {
+	testtool.Long(t)
+	gaps := map[string]time.Duration{}
+	for gap := 13 * time.Second; gap < 40*time.Second; gap += 1500 * ms {
+		gaps[gap.String()] = gap
+	}
+	each(t, gaps, func(t *testing.T, gap time.Duration) {
+		l := openLedgerWith(t, inRegions(t, ordinary, 3), nil, sim.Options{SavesVotes: true, Configure: forgetting(true, 5*time.Minute)})
+		l.Kill(2)
+		l.until(l.Now() + gap)
+		l.Kill(1)
+		l.until(l.Now() + 2*time.Second)
+		l.Start(1, scenario.SameDisk)
+		if l.until(l.Now() + 15*l.s.Epoch); l.reportsNoQuorum(0) {
+			t.Error("two of three have no quorum")
+		}
+	})
+}
+
+// It had stopped before the cut, and starts beside two whose votes have ended, and two that have moved on empty disks.
+func TestANodeThatHadLeftTheElectorateIsNoWitness(t *testing.T) {
+	t.Parallel()
+	l, moved := openLedger(t, inRegions(t, ordinary, 8), span(6, 8), forgetting(true, 3*time.Minute)), span(1, 3)
+	l.halt(5)
+	l.run(3 * l.s.Epoch)
+	heal := l.Cut(scenario.Nodes(3, 4, 5))
+	l.startAll(span(6, 8), scenario.EmptyDisk)
+	l.run(9 * l.s.Epoch)
+	l.halt(moved...)
+	heal()
+	l.Cut(scenario.Nodes(1, 2, 3, 4, 5))
+	l.s.Seeds = span(0, 5)
+	l.startAll(moved, scenario.EmptyDisk)
+	l.Start(5, scenario.SameDisk)
+	l.judgeBothSides(0, 3)
+}
+
+// Two of four are enough, since the other two cannot have been a quorum.
+func TestHalfOfTheElectorateAreEnoughWitnesses(t *testing.T) {
+	t.Parallel()
+	l := openLedger(t, inRegions(t, ordinary, 4), nil, forgetting(true, 5*time.Minute))
+	crash(l.fleet, span(2, 4))
+	l.run(5 * l.s.Epoch)
+	l.Start(2, scenario.EmptyDisk)
+	if l.run(15 * l.s.Epoch); l.reportsNoQuorum(0) {
+		t.Error("three of four have no quorum")
+	}
+}

@@ -8,8 +8,8 @@ import (
 )
 
 // A node that is out of quorums cannot tell whether others go on without it, and have ended its vote. So the vote is dormant, and counts in no total.
-// As in dynamic voting, it wakes only beside witnesses: nodes that remember having voted, and number over half of the electorate in which it was cast.
-// Any quorum that went on had one of them, which would say that the vote has ended. A node that has stopped or lost its disk is no witness.
+// As in dynamic voting, it wakes only beside witnesses: nodes that remember having voted, and number at least half of the electorate in which it was cast.
+// Any quorum that went on had one of them, which would say that the vote has ended. A node that has lost its disk, or has left a quorum by a stop, is no witness.
 //
 // What a witness knows must outlast a crash. So a node has its state saved whenever its Vote changes, which is an epoch before any quorum acts on that.
 
@@ -67,10 +67,12 @@ func (s *streak) add(epoch, closed int64) int64 {
 
 // backs reports whether a total has witnesses for the process's vote, and would be a quorum's if its dormant votes woke.
 func (r *Roster) backs(t *total.Total) bool {
-	return 2*(t.Counted-t.Votes.Blank) > r.voter.Electorate && holdersIn(t) > r.absentBeside(t, 0)
+	return 2*(t.Counted-t.Votes.Blank) >= r.voter.Electorate && holdersIn(t) > r.absentBeside(t, 0)
 }
 
-func (v *voter) isWithinLease(epoch int64) bool { return epoch-v.awakeIn <= int64(v.lease) }
+func (v *voter) isDormant(epoch int64) bool {
+	return v.unbacked > v.lease/leasePerDoubt || epoch-v.awakeIn > int64(v.lease)
+}
 
 func (r *Roster) votedIn() int64 { return r.host.Epochs.At(r.voter.At) }
 
@@ -89,7 +91,7 @@ func (r *Roster) Attend(t *total.Total) (isRenewed bool) {
 		}
 		return false
 	}
-	if isRenewed = v.attended.add(t.Epoch, r.closed) > 0; isRenewed || v.IsVoter && v.isWithinLease(t.Epoch) {
+	if isRenewed = v.attended.add(t.Epoch, r.closed) > 0; isRenewed || v.IsVoter && !v.isDormant(t.Epoch) {
 		r.renewVote(t)
 	}
 	return isRenewed
@@ -104,6 +106,10 @@ func (r *Roster) renewVote(t *total.Total) {
 	if step := int64(max(v.lease/4, 1)); !r.isSmall && (wasAway || present < r.MayBeRunning(t)) {
 		r.endVotes((t.Epoch - int64(v.lease) + step - 1) / step * step)
 	}
+	// Once a node is absent, votes may end by their dates. The date on the disk must then be the true one.
+	if r.isSmall && r.absentVoters(t) > 0 && v.At != v.saved.At {
+		v.revise()
+	}
 	r.reviseVote()
 }
 
@@ -115,12 +121,12 @@ func (r *Roster) endAbsentVotes(epoch int64) {
 	ending := min(r.votelessAfter(), int32(r.silentEpochs())) - 1
 	for _, h := range r.shards {
 		for i := range h.entries {
-			// A total that crossed a cut may have renewed the vote after the node was last seen.
+			// A total that crossed a cut may have renewed the vote in the epoch after the node was last seen.
 			switch e := &h.entries[i]; {
 			case e.state == gone, e.isSilent() && max(e.missed, h.absentFor) >= ending:
-				r.endVotes(min(h.epochOf(e.stamp)+shortLease, epoch) - 1)
+				r.endVotes(min(h.epochOf(e.stamp)+1, epoch-1))
 			case e.state == up && h.absentFor >= ending:
-				r.endVotes(min(epoch-int64(h.absentFor)+shortLease, epoch) - 1)
+				r.endVotes(min(epoch-int64(h.absentFor)+1, epoch-1))
 			}
 		}
 	}
@@ -173,7 +179,7 @@ func (r *Roster) Cast(own *summary.Head) {
 	case own.Counted == 0:
 	case !v.IsVoter:
 		own.Provisional, own.Votes.Blank = 1, oneIf(isBlank)
-	case r.votedIn() < own.Epoch-1 && (v.unbacked > v.lease/leasePerDoubt || !v.isWithinLease(own.Epoch)):
+	case r.votedIn() < own.Epoch-1 && v.isDormant(own.Epoch):
 		own.Dormant = 1
 	}
 }
@@ -182,9 +188,11 @@ func (r *Roster) reviseVote() {
 	v := &r.voter
 	if change := max(v.Electorate-v.saved.Electorate, v.saved.Electorate-v.Electorate); change > v.saved.Electorate/unsavedShare ||
 		v.IsVoter != v.saved.IsVoter || v.EndedUntil != v.saved.EndedUntil {
-		v.saved, v.saves = v.Vote, v.saves+1
+		v.revise()
 	}
 }
+
+func (v *voter) revise() { v.saved, v.saves = v.Vote, v.saves+1 }
 
 // VoteRevision rises whenever the Vote must be saved at once.
 func (r *Roster) VoteRevision() int { return r.voter.saves }
@@ -193,6 +201,9 @@ func (r *Roster) VoteRevision() int { return r.voter.saves }
 func (r *Roster) Vote(isStopping bool) Vote {
 	v, vote := &r.voter, r.voter.Vote
 	vote.IsVoter, vote.MustWatch = v.IsVoter && !isStopping, v.IsVoter || v.attended.last != 0 || v.watch.since != 0
+	if isStopping && r.votedIn() >= r.closed-1 { // It leaves the electorate too, so it is no witness for that.
+		vote.At = 0
+	}
 	return vote
 }
 
