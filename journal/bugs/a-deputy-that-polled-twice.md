@@ -14,4 +14,7 @@
 
 The bad day with 1,000 nodes in 500 sites at 400 µs an event gave identical figures before and after, on two seeds.
 
-**Left:** those three draws, at 3.3 and 3.4 s and with 187 of 188 nodes. A change to the protocol can still redraw the test into one of them.
+**A second fix.** After other changes 4 of 24 draws failed. The deputy had every node at 1.2 s, and waited for 1.5 s, twice its hosts' delay and a poll. No total of the root's could count more, so it now waits only the 1.5 s.
+Carriers whose lead was the root then got the total only when they polled, up to 2 s later, so a deputy that has made the total now serves them too.
+
+The test took the maker of the epoch before for the root. That can be the deputy, and the test then cut off the wrong node. It now asks the lot, and also demands that the root did not make the total. None of 48 draws fails.
