@@ -43,7 +43,7 @@ func TestOverloadPasses(t *testing.T) {
 func TestTheEpochOfASpikeEndsWhole(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "Some nodes miss the last answer of an epoch in which hosts starve", `is not whole`, untilOneFails(5, func(t *testing.T, seed uint64) {
+	known.Bug(t, "Some nodes miss the last answer of an epoch in which hosts starve", `is not whole`, untilOneFails(20, func(t *testing.T, seed uint64) {
 		f := start(t, plan(t, scenario.Options{Seed: seed, Day: scenario.Starved, Nodes: 8 * scenario.UsualPerCore, Epochs: 2}))
 		f.until(f.s.End())
 		report := f.Check()

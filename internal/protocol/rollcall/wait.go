@@ -94,9 +94,19 @@ func (r *round) waitForRest(d time.Duration, queues int) time.Duration {
 	return min(stretched, max(d, (r.arrivals.mostAt-r.start())*3/2))
 }
 
+// hasLeft reports whether an awaited child has told the epoch before, since this one closed, that it has other parents now.
+func (r *round) hasLeft(t *tie) bool {
+	before := r.before()
+	if t.heard.any() || before == nil || before.lane != r.lane {
+		return false
+	}
+	last := before.tied[t.Peer]
+	return last != nil && !last.isChild() && !last.isMate()
+}
+
 // waitsFor reports whether a child's offer may still come, and no other child has brought the same nodes.
 func (r *round) waitsFor(t *tie) bool {
-	if !t.awaited || r.passesOn(t.Peer) || len(t.offered) > 0 || t.heard.any() && t.down == none && t.up != mate {
+	if !t.awaited || r.passesOn(t.Peer) || len(t.offered) > 0 || t.heard.any() && t.down == none && t.up != mate || r.hasLeft(t) {
 		return false
 	}
 	// The waits of all levels run from the close, so each adds only the time for a few tries.
