@@ -7,9 +7,10 @@ Series that keep changing took an agent to 800 MB after ten minutes, and to 2.5 
 | Option | Outcome |
 | --- | --- |
 | Add up one metric shard at a time, and keep all ceilings | Not enough. One shard may hold a million series, a node's open epoch and its minute have all shards at once, and rows of 3.6 million series cost the CPU all the same. |
-| One ceiling on the bytes of all series, past which metrics fold | Chosen: 64 MiB, at 96 bytes a series beside its labels and sketch. It is the least that admits any one counter that was lawful before, and 250,000 UUIDs with 20,000 distributions. At 56 MiB those two did not fit together. |
+| One ceiling on the bytes of all series, past which metrics fold | Chosen: 64 MiB, at 96 bytes a series beside its labels and sketch. It is about the least that admits a counter of 250,000 series with 32 MiB of labels, and 250,000 UUIDs with 20,000 distributions. At 56 MiB those two did not fit together. |
 | Past it the largest metric folds first | Wrong. A steady counter of 250,000 series would give way to a smaller flood. Metrics whose parts have few series in common go first. |
-| Count long labels several times | Not built. It would fold the long but repetitive labels of scraped pages, to save some 60 MB under random ones. |
+| Count all labels several times | No. It would fold the long but repetitive labels of scraped pages. |
+| Count a series' text beyond 134 bytes threefold | Chosen late, once eight floods at once had taken 876 MB. |
 | Names: the same ceiling | No. A name cannot fold, so its total would be lost. |
 | Names: refuse new ones by the hour at the door | No. A block adds up many nodes that each keep to it. |
 | Names: one metric shard at a time | Chosen, from 100,000 names on. The shards meet only once they are encoded, in a form that be262857 reads. |
@@ -31,6 +32,21 @@ Series that keep changing took an agent to 800 MB after ten minutes, and to 2.5 
 
 The middle columns had a ceiling of 56 MiB. In an hour each counter series had 64 bytes for its four quarters. One that lies wholly in a quarter now has only that quarter's number, and the first load's allocations fell from 3.6 million to 28,000.
 
+## Real agents
+
+Each line is one run, on three cores that had other work too. The figure is the highest resident memory of any agent, in MB.
+
+| Load | Before | The ceiling | With long labels threefold, and small pages of live rows |
+| --- | --: | --: | --: |
+| Three nodes, 60,000 new series an epoch, over ten minutes | 561 | 302 | |
+| The same across the turn of an hour | 2,500 | 360 | |
+| One node, 250,000 UUIDs and 19,800 distributions | | 384 | |
+| One node, 960,000 series an epoch | | 362 | |
+| One node, 25,000 new names a minute, across the turn of an hour | | 271 | |
+| One node, 10 MB of new random labels an epoch | | 462 | 427 |
+| One node, eight floods, two readers of all metrics, and a kill | | 876 | 593 |
+| Three nodes, three floods, two such readers | | | 558 |
+
 ## Wrong guesses
 
 - **Early sums folded 19,800 distributions that had stayed exact.** We suspected the new ceiling. The cause was older: a sketch of 240 readings of full precision is left at 1,900 bytes, so any sum with that many in each series passed 32 MB. The old order of sums had happened to skip that size. Sketches are now pruned to 1,200 bytes before a metric folds.
@@ -38,7 +54,8 @@ The middle columns had a ceiling of 56 MiB. In an hour each counter series had 6
 
 ## What is left
 
-- **Random long labels.** With 10 MB of new random labels an epoch, a lone agent peaked at 486 MB, and at 462 once encoding made fewer copies. A third of that is the live answer's encodings of three epochs.
+- **Several floods at once, with readers of all metrics, pass 400 MB.** The live answer is most of it: the encodings of up to three epochs, and a decoded copy for live readers and another for windows.
+- **Each series shard of a live answer has the whole ceiling.** If many nodes each fill it with other series, a reader of all metrics decodes several times as much. That was not tried.
 - **`--never-fold` metrics** are outside the ceiling.
 - A sum of a single row decodes it and encodes it again, at each level. To pass its bytes on would save about 5% of a flooded agent's CPU, and a malformed row would then be blamed a level too high.
 - Each sum of one node's distributions adds up all their series for the node's ranking, which is over a quarter of such a roll-up.

@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"peerstat/internal/base/ident"
+	"peerstat/internal/figures/roll"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 )
 
 // wide returns labels of about 2 KB, so that few series fill the ceiling on memory.
@@ -111,6 +113,55 @@ func TestAPeriodFoldsItsChangingMetricsToTheCeilingOnMemory(t *testing.T) {
 	if m := sum.counter("steady"); len(m.Series) != steady || m.folds != nil {
 		t.Errorf("the largest metric, whose series do not change, has %d of them left", len(m.Series))
 	}
+}
+
+func TestARootAddsUpSharesWithLongLabelsAsTheyCome(t *testing.T) {
+	const regions, series = 8, 5000
+	adder := Adder{Epoch: 1, Into: ident.Fleet}
+	var r Readings
+	r.addWide(t, []string{"n"}, "", series)
+	for region := range regions {
+		id := ident.Of(fmt.Sprint("r", region), "n")
+		if err := adder.Add(Share{roll.Of(roll.KeyOf(id, true)), r.Freeze(Origin{ID: id, Epoch: 1})}); err != nil {
+			t.Fatal(err)
+		}
+		if held := len(adder.parts) * series * wide("0").Size(); held > 3*maxMetricLabels/2 {
+			t.Fatalf("it holds %d bytes of labels", held)
+		}
+	}
+	sum, err := adder.Sum()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if m := sum.Metric(Counter, "n"); len(m.Series) != series || m.Total().Int64() != regions*series {
+		t.Errorf("%d series sum to %v", len(m.Series), m.Total())
+	}
+}
+
+// Each series shard has a root of its own, and a reader of all metrics decodes them all.
+func TestTheSeriesShardsOfALiveAnswerShareTheCeilingOnMemory(t *testing.T) {
+	known.Bug(t, "Several floods at once can take an agent past 400 MB", `the shards take \d+ bytes`, func(t *testing.T) {
+		const shards = 4
+		var parts [shards][]*Summary
+		for _, name := range floodNames(shards) {
+			var r Readings
+			r.addWide(t, []string{name}, "", 10_000)
+			for i, part := range r.Freeze(Origin{ID: ident.Of("fra", name), Epoch: 1}).Split(shards) {
+				parts[i] = append(parts[i], part)
+			}
+		}
+		held := 0
+		for i := range parts {
+			total, err := Merge(1, ident.Fleet, parts[i], Names{})
+			if err != nil {
+				known.Errorf(t, "%v", err)
+			}
+			held += total.held()
+		}
+		if held > memoryWithSlack {
+			t.Errorf("the shards take %d bytes", held)
+		}
+	})
 }
 
 func TestAStoredRowOverTheCeilingOnMemoryIsReadWhole(t *testing.T) {

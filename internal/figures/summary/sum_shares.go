@@ -30,6 +30,7 @@ func (h Head) CoversAll(rolls roll.Book) bool {
 }
 
 // maxAddends is how many series an Adder holds before it adds them up. Decoded, each takes about 100 bytes.
+// It does so sooner if their labels have maxMetricLabels bytes.
 const maxAddends = 150_000
 
 // Adder adds up the shares of a region or of the fleet as they come, so that they need not all be in memory.
@@ -38,9 +39,10 @@ type Adder struct {
 	Into        ident.Prefix
 	Established Names
 
-	all    map[uint32]roll.Roll
-	parts  []*Summary
-	series int
+	all   map[uint32]roll.Roll
+	parts []*Summary
+	// series and labels are those of the parts, the latter in bytes.
+	series, labels int
 }
 
 // Add fails unless the share is of this epoch, inside the cluster, and has no node in common with any other.
@@ -58,12 +60,13 @@ func (a *Adder) AddRegions(rolls roll.Book, s *Summary) error {
 	case slices.ContainsFunc(rolls, func(p roll.Page) bool { return a.all[p.Region].Common(p.Roll) > 0 }):
 		return fmt.Errorf("cannot add two summaries of %s that share a node", s.Prefix)
 	}
-	if a.series >= maxAddends {
+	if a.series >= maxAddends || a.labels >= maxMetricLabels {
 		sofar, err := a.Subtotal()
 		if err != nil {
 			return err
 		}
-		a.parts, a.series = []*Summary{sofar}, sofar.series()
+		a.parts, a.series, a.labels = nil, 0, 0
+		a.hold(sofar)
 	}
 	if a.all == nil {
 		a.all = map[uint32]roll.Roll{}
@@ -71,8 +74,15 @@ func (a *Adder) AddRegions(rolls roll.Book, s *Summary) error {
 	for _, page := range rolls {
 		a.all[page.Region] = a.all[page.Region].Plus(page.Roll)
 	}
-	a.parts, a.series = append(a.parts, s), a.series+s.series()
+	a.hold(s)
 	return nil
+}
+
+func (a *Adder) hold(s *Summary) {
+	a.parts, a.series = append(a.parts, s), a.series+s.series()
+	for i := range s.Metrics {
+		a.labels += s.Metrics[i].labelBytes()
+	}
 }
 
 // Sum returns the summary of all the shares' nodes, as Merge does.
