@@ -1,9 +1,81 @@
 # Why do 100,000 agents have a storm after their first fault?
 
+**The hosts were half idle, and the leaves were quick. The time went in waits that fed one another.** With those mended, 100,000 real agents held 14 epochs of 14, and *first* was 1.05 to 1.65 s in seven of the eight with crashes.
+
 ## The questions for a cluster
 
-One machine holds 3,500 agents, with equal cores and no distance, and the simulator does not show the storm.
+One machine holds 3,500 agents, with equal cores and no distance, and the simulator did not show the storm. [It does now](the-dense-day.md).
 
 1. In which phase does an epoch with crashes wait, level by level, on hosts that lose CPU to other tenants? 10,000 agents on 16 machines can show that, and they try the scripts.
 2. What do the root, its gateways and the regions' heads do in the storm? Only 100,000 agents have had one, on 160 machines.
-3. Do the fixes remove it, on as many machines? Only if those hold are 200,000 worth running.
+3. Do the fixes remove it, on as many machines? Only if those hold are 200,000 worth running, on 256.
+4. With 5,000 series, how do 10,000 agents of this release compare with 0.2.0's, in turn on the same 16 machines?
+
+## Method
+
+This is [the dense day](dense-days.md) with 625 agents on each machine of 8 cores, and their folders in memory. The 8 sites are 60 to 283 ms apart, and 10% of the datagrams between machines are lost.
+At some closes 0.1% of the agents pause for up to 3 s, and at others 2% crash too. *First* is the slowest 1%'s wait for an answer that counts every prompt node.
+
+[A patch](the-storm.patch) for e930e7f9 made each round note its messages, and write them out at its end if the node carried over 600 others, was counted late, or was in a sample. It also profiled the root.
+A machine's time is from `/proc/stat`, every 100 ms. Each large run was made once, on machines of its own.
+
+**The limit is [about 0.55 s](where-the-time-goes.md#method)** at any size.
+
+## Where the time went
+
+Times are seconds after the close: when half had finished, when 90% had, and the last. The last leaves and cells had been paused. The storm at e316995f was milder than 0.2.0's, where *first* had been 6.5 s or more.
+
+| Phase | e316995f, calm | e316995f, stormy | e930e7f9, calm | e930e7f9, with crashes |
+| --- | --- | --- | --- | --- |
+| A leaf has sent its part | 0.02; 0.05; 0.28 | 0.02; 0.07; 2.04 | 0.02; 0.04; 0.13 | 0.02; 0.04; 2.32 |
+| A cell's parent has sent its sum | 0.15; 0.26; 0.39 | 0.23; 0.40; 0.85 | 0.11; 0.17; 0.35 | 0.15; 0.19; 1.12 |
+| A region's head has | 0.27; 0.36; 0.84 | **0.63; 0.98; 1.59** | 0.20; 0.24; 0.28 | 0.31; 0.41; 0.68 |
+| A gateway has | 0.47; 0.49; 0.49 | **1.09; 1.68; 1.68** | 0.35; 0.36; 0.36 | 0.55; 0.74; 0.74 |
+| A node has a first total | 0.72; 0.90; 1.47 | **2.77; 3.01; 3.92** | 0.60; 0.71; 0.98 | 1.26; 1.36; 2.33 |
+| Its client has one with every prompt node | 1.18; 1.27; 3.92 | **5.24; 5.38; 12.22** | 0.63; 0.73; 1.19 | 1.29; 1.41; 2.10 |
+| *First* | 1.39 | 5.71 | 0.82 | 1.65 |
+| Up to the 90%, machines were computing | 25% | 25% | 23% | 22% |
+| In the kernel | 19% | 24% | 17% | 20% |
+| On disk | 0 | 0 | 0 | 0 |
+| Waiting for the hypervisor; on the worst machine | 6%; 60% | 12%; 60% | 2%; 46% | 3%; 43% |
+| Idle, waiting for peers | 50% | 40% | 57% | 55% |
+
+The second run's machines lost less CPU, so some of the gain is theirs. No socket overflowed in these epochs.
+
+## What the traces showed
+
+| Cause | Evidence | Cure |
+| --- | --- | --- |
+| **The root waited for a lull that never came.** After a whole epoch, on a host with 50 ms of queue, it waited until no node had come for 170 ms. Among 100,000, a paused or restarted node comes back every few ms. | It had 96% at 0.58 s, and made its total at 1.96 s. So the first fault after a calm epoch was the worst. | It waits at most a third as long again as nearly all took. |
+| **Everyone then searched,** at 2 s, and made bridges. | 70% of the nodes searched. The nodes that carried over 2,000 went from 80 to 286. | While a parent answers, only the 256 that are drawn search or make totals, until 4.3 s. |
+| **Waits stretched in the next epoch.** A parent waited up to ten times the worst delay of the last 20 s for a dead child. | Gateways sent at 1.1 to 1.7 s, which set off another search. | Once three quarters are in, a parent waits at most half as long again. |
+| **All nodes greeted all contacts** at the first total that lacked someone. | Strained nodes went from 13% to 26%. | Large fleets greet a few contacts a second between whole epochs. |
+| **A new gateway learned of its role after the close.** | In the epoch of a new draw, whole regions climbed through cells, in offers of up to 130 KB. The first total came at 1.5 s. | Heads' greetings tell it before. |
+| **A carrier or the deputy that had lost the last epoch's rolls was told new ones only against those.** | Up to 70,000 nodes had a total and did not know that it counted them, so they polled. | Carriers get the few keys that they lack. The deputy gets rolls against the parts that it holds too. |
+| **Prompt nodes waited with latecomers** for the next revision, and a busy link's budget lost the last. | Parts that reached the root by 1.7 s were added at 2.8 s. | [Prompt nodes](prompt-nodes.md) |
+| The root searched rolls key by key. | 22% of its time | [By runs](the-dense-day.md#the-roots-own-work) |
+
+### What each cure gains by itself
+
+Each has a simulated test, in `lab/faults/storm_test.go`. [The simulator's ablations](the-dense-day.md#what-feeds-the-storm) rank them.
+
+| Test | Before | Its limit, which is met |
+| --- | --- | --- |
+| 18 of 200 nodes come back one by one: the first total | 1.91 s | 1 s |
+| A dead child, and a remembered delay of 250 ms: the first total | 0.87 s | 0.4 s |
+| The root of 1,200 is 3 s late: nodes that search | 1,120 | 600 |
+| The first fault among 1,080: greetings | 44,543 | 5,400 |
+| A new draw: gateways that send through their cells | Some | None |
+| A restarted deputy of 1,120: nodes of which it knows nothing, four epochs later | 990 | None |
+
+## What was tried and dropped
+
+- **Capping every wait for children,** in calm fleets too. On the cold and starved days the stragglers are alive, so that cost a revision: the median *first* rose by 13 to 25% on two seeds of each. The cap now applies only after an epoch that lacked nodes.
+- **Greeting more slowly when a total lacks few nodes.** That would break promise 3 for a node whose only working link is from a holder that it has not heard of. Greeting ahead keeps the promise, and costs the same bytes, once. A fleet whose faults begin in its first minute still has the burst.
+- **We first suspected the root's CPU and the regions' rival totals.** The root used 0.5 s of CPU in an ordinary epoch with crashes. No region made a total of its own in the first traced run, and the storm came all the same.
+
+## Leads
+
+- Every agent that has a watcher reads the history in each epoch of a fleet's first two minutes, for answers that it lacks. That was up to 4.5 KB a node. It was not traced further.
+- Restarted nodes offer their idle parts until there is a total. That is a few offers a second at the root.
+- A stand-in parent passes its new children's sums to its own, lower parents. They are added up in other batches on each level, and may then have to be asked for apart two or three times.
