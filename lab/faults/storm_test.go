@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"peerstat/internal/base/clock"
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/engine"
 	"peerstat/internal/protocol/link"
@@ -62,6 +63,13 @@ func startWatched(t *testing.T, s *scenario.Scenario) *watched {
 		},
 	})
 	return f
+}
+
+// hold keeps some machines' engines from working until a time.
+func (f *watched) hold(until time.Duration, machines ...int) {
+	for _, m := range machines {
+		f.With(m, func(_ *node.Node, now clock.Time) { f.engines[m].until = now.Mono + until - f.Now() })
+	}
 }
 
 func (f *watched) trace(machine int, epoch int64) engine.Trace {
@@ -161,9 +169,7 @@ func TestALargeFleetWaitsCheaplyForALateRoot(t *testing.T) {
 	testtool.Long(t)
 	f := startWatched(t, inRegions(t, scenario.Options{}, slices.Repeat([]int{100}, 12)...))
 	f.until(f.Close(4) - 100*ms)
-	for _, m := range aim.CastOf(f.s, 4).Roots()[:2] {
-		f.engines[m].until = f.engines[m].host.Now.Mono + 3*time.Second
-	}
+	f.hold(f.Now()+3*time.Second, aim.CastOf(f.s, 4).Roots()[:2]...)
 	clear(f.sent)
 	f.until(f.Close(4) + 2800*ms)
 	if searchers := len(f.sent[link.KindSearch.String()]); 2*searchers > len(f.all) {
@@ -222,6 +228,68 @@ func TestARestartedDeputyLearnsTheRollsWhileNodesKeepFailing(t *testing.T) {
 		}
 		if unknown > 0 {
 			t.Errorf("in epoch %d the deputy does not know of %d nodes in the total", epoch, unknown)
+		}
+	}
+	f.check()
+}
+
+func TestALargeFleetIsNotRevisedAtTheNextClose(t *testing.T) {
+	t.Parallel()
+	testtool.Long(t)
+	f := startWatched(t, inRegions(t, scenario.Options{}, slices.Repeat([]int{90}, 12)...))
+	f.until(f.Close(4) - 100*ms)
+	leaves, roots := f.leaves(), aim.CastOf(f.s, 4).Roots()[:2]
+	f.Kill(leaves[0])
+	paused := leaves[len(leaves)-12:]
+	for _, m := range paused {
+		f.Pause(m)
+	}
+	for i, m := range paused[1:] {
+		f.until(f.Close(4) + time.Duration(i+1)*450*ms)
+		f.Resume(m)
+	}
+	// The root is slow to add the last but one, and the parents of the last are slower still to pass it on.
+	f.until(f.Close(4) + 5200*ms)
+	f.hold(f.Close(4)+6700*ms, roots...)
+	for _, tie := range f.engines[paused[0]].Ties() {
+		f.hold(f.Close(4)+7200*ms, slices.IndexFunc(f.all, func(m int) bool { return sim.Address(m) == tie.Addr.AddrPort() }))
+	}
+	f.Resume(paused[0])
+	f.until(f.Deadline(4))
+	totals := f.trace(roots[0], 4).Totals
+	if last := totals[len(totals)-1]; last.Counted != len(f.all)-1 || last.At > 9*time.Second {
+		t.Errorf("the last total counts %d of %d, and was made %v after the close", last.Counted, len(f.all)-1, last.At)
+	}
+	f.check()
+}
+
+func TestNobodyRivalsTheRootOfALargeFleetWhileItSpacesItsRevisions(t *testing.T) {
+	t.Parallel()
+	testtool.Long(t)
+	f := startWatched(t, inRegions(t, scenario.Options{}, slices.Repeat([]int{90}, 12)...))
+	f.until(f.Close(4) - 100*ms)
+	leaves, roots := f.leaves(), aim.CastOf(f.s, 4).Roots()[:2]
+	f.Kill(leaves[0])
+	var paused []int
+	for i := range 12 {
+		paused = append(paused, leaves[i*len(leaves)/12+1])
+		f.Pause(paused[i])
+	}
+	// A strained root leaves as long between revisions as its first total took.
+	f.hold(f.Close(4)+3500*ms, roots...)
+	for range 2 {
+		f.engines[roots[0]].host.Link.NoteTimer(60 * ms)
+	}
+	f.until(f.Close(4) + 3550*ms)
+	f.Resume(paused[0])
+	f.until(f.Close(4) + 4400*ms)
+	for _, m := range paused[1:] {
+		f.Resume(m)
+	}
+	f.want(4, without(f.all, leaves[0]), len(f.all)-1, len(f.all))
+	for _, o := range f.trace(leaves[2], 4).Totals {
+		if 2*o.Counted > len(f.all) && o.Maker.AddrPort() != sim.Address(roots[0]) {
+			t.Errorf("%v made a total of %d nodes, which came %v after the close", o.Maker, o.Counted, o.At)
 		}
 	}
 	f.check()
