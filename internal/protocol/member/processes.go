@@ -31,6 +31,16 @@ func (t *Table) HeardProcess(from link.Sender) {
 	}
 }
 
+// HeardFrom takes each datagram. A process still sends some after its goodbye, and those must not make its node seem to be up again.
+func (j *Joiner) HeardFrom(from link.Sender) {
+	if c := j.contact(from.ID); c != nil && c.SaidGoodbye() && c.processes.boot == from.Boot {
+		c.Seen = j.now.Mono // Nor must the word of a peer that has missed the goodbye.
+		return
+	}
+	j.Heard(from.Peer)
+	j.HeardProcess(from)
+}
+
 func (t *Table) saidGoodbye(id ident.ID) {
 	if c := t.contact(id); c != nil {
 		c.processes.saidGoodbye = true
