@@ -34,7 +34,7 @@ type basis uint8
 const (
 	// The node has said so itself, or a copy that knew who was there before.
 	firstStart basis = iota
-	// Any other copy has only a roll, so the node may be older. One that sat out had just started, and one that was counted had not.
+	// Any other copy has only a roll, so the node may be older. One that sat out had just started, unless a report said that none was new. One that was counted had not.
 	firstIdle
 	firstCounted
 )

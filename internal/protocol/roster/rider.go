@@ -70,7 +70,11 @@ func (r *Roster) AppendOffer(b []byte, to ident.ID, epoch int64, rolls roll.Book
 		reports = slices.DeleteFunc(reports, func(o report) bool { return rolls.Of(o.shard.First().Region) == nil })
 	}
 	reports = slices.DeleteFunc(reports, func(o report) bool {
-		return sameChildren && o.shard.Depth() > ident.RegionDepth && r.copyOf(o.shard) == nil || !told.add(o)
+		if sameChildren && o.shard.Depth() > ident.RegionDepth && r.copyOf(o.shard) == nil {
+			return true
+		}
+		// Only its report shows that a node which sits out is no newcomer, and the earlier offer may be late, or have gone to the peer's last process.
+		return !told.add(o) && rolls.Of(o.shard.First().Region).Within(o.shard).Idle() == 0
 	})
 	// Until a majority's total comes, each offer would take several datagrams to repeat the same entries.
 	isWanted := everyEntry
