@@ -8,6 +8,6 @@
 
 **Fix.** A datagram from the process that said goodbye leaves its contact down. It also dates that knowledge, so that a peer which missed the goodbye cannot undo it. The node's next process is heard as before.
 
-**Test.** `member.TestAContactThatHasSaidGoodbyeIsDownUntilItsNextProcessIsHeard`. The fleets' test failed in two of ten draws of its six fleets before, and in none of eleven since.
+**Test.** `member.TestAContactThatHasSaidGoodbyeIsDownUntilItsNextProcessIsHeard`. The fleets' test failed in two of eleven draws of its six fleets before, and in none of ten since.
 
 **Cost.** None was seen. A contact whose goodbye is lost still seems live until it has been tried.
