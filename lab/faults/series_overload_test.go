@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -88,13 +89,19 @@ func (f *fleet) readThePast(open int64) {
 func TestADeployOnSaturatedHostsLosesNoReading(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
-	known.Bug(t, "A fast deploy on saturated hosts leaves nodes out of answers", `had confirmed is not in the answer`, untilOneFails(8, func(t *testing.T, seed uint64) {
-		s := saturatedFleet(t, seed)
-		deployAndScaleIn(s, s.Calendar().Open(4), 20, 4*scenario.StopWithin)
-		f := start(t, s)
-		f.until(f.Deadline(8) + time.Second)
-		f.checkExpecting(check.HandOver)
-	}))
+	const symptom = "had confirmed is not in the answer"
+	isSymptom := func(v check.Violation) bool { return strings.Contains(v.String(), symptom) }
+	known.Bug(t, "A fast deploy on saturated hosts leaves nodes out of answers", symptom, func(t *testing.T) {
+		// Every fleet fails, but some only by late answers and unread series. So the search goes on until one has left a node out.
+		for seed, isShown := uint64(0), false; seed < 8 && !isShown; seed++ {
+			s := saturatedFleet(t, seed)
+			deployAndScaleIn(s, s.Calendar().Open(4), 20, 4*scenario.StopWithin)
+			f := start(t, s)
+			f.until(f.Deadline(8) + time.Second)
+			f.checkExpecting(check.HandOver)
+			isShown = slices.ContainsFunc(f.judge().Violations, isSymptom)
+		}
+	})
 }
 
 func saturatedFleet(t *testing.T, seed uint64) *scenario.Scenario {
