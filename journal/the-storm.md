@@ -1,6 +1,6 @@
 # Why do 100,000 agents have a storm after their first fault?
 
-**The hosts were half idle, and the leaves were quick. The time went in waits that fed one another.** With those mended, 100,000 real agents held 14 epochs of 14, and *first* was 1.05 to 1.65 s in seven of the eight with crashes.
+**The hosts were half idle, and the leaves were quick. The time went in waits that fed one another.** With those mended, 100,000 real agents held 14 epochs of 14, and *first* was 1.05 to 1.65 s in seven of the eight with crashes. [200,000 held none](#200000-agents), with one machine collapsed.
 
 ## The questions for a cluster
 
@@ -67,6 +67,38 @@ Each has a simulated test, in `lab/faults/storm_test.go`. [The simulator's ablat
 | The first fault among 1,080: greetings | 44,543 | 5,400 |
 | A new draw: gateways that send through their cells | Some | None |
 | A restarted deputy of 1,120: nodes of which it knows nothing, four epochs later | 990 | None |
+
+## 200,000 agents
+
+These ran once, at 9700d2cb, with 782 on each of 256 machines. **No epoch of 24 held.** No sum or count was wrong.
+
+**One machine collapsed at the start, and never recovered.** It was 96% busy, where the median was about 40%, and its agents took twice the CPU of others. Nearly all its writes came too late for their epochs.
+So no answer could have every prompt node, and *first* has no figure. In 21 epochs the answer lacked about that machine's agents and no more, and in two it lacked 7 and 21 nodes. In one it lacked 39,222.
+The machine was in the root's site, and the root's own machine lost a third of its CPU to other tenants.
+
+| Phase, in the first epoch | Half; 90%; last |
+| --- | --- |
+| A leaf has sent its part | 0.03; 0.07; 9.15 |
+| A cell's parent has | 0.17; 0.26; 4.28 |
+| A region's head has | 0.47; 0.73; 1.00 |
+| A gateway has | 0.93; 1.22; 1.22 |
+| A node has a first total | 2.33; 2.52; 11.74 |
+| Its client has the last | **12.14; 12.79** |
+
+Until the 90% had a first total, the machines computed for 28% of the time, were in the kernel for 23%, waited for the hypervisor for 4%, and were idle for 46%. Once the draw had moved the root to another site, first totals were made at 1.3 to 1.7 s.
+
+| What the traces showed | Since then |
+| --- | --- |
+| The collapsed machine's parts came in for 10 s, so revisions fell on the next close. Peers then disagreed on the last epoch's rolls, and gateways sent whole ones, of 264 KB. | A large fleet is revised at 8 s, and then only at 11.5 s. |
+| Heads and the deputy took the root's spacing of revisions for a stall, and made rivals. Those go to every node whole. Totals took up to 19 KB a node. | They wait until the root's slot has passed. |
+| The root waited 0.5 s for stragglers that never came. | It waits at most 0.25 s. |
+| In five epochs 2,000 to 3,900 other agents ended on another answer. That is about as many as were killed at the next close, before the last revision. In 14 more, up to 13 did. | **Open.** The revision at 11.5 s is still made if parts come that late. |
+| In the epoch that lacked 39,222, the root spent 6.5 s in the engine and made its first total at 7 s. It had not stepped aside. | **Open.** In other epochs the collector took 24% of its time, and looking for newcomers in every roll at each revision 11%. |
+| A minute was exact for 255 readers of 256, and not `final` 150 s after its end, with nothing owed. | **Not traced.** The collapsed machine's rows are the likely cause. |
+
+The three cures have simulated tests, but for the last, and have not run at this size.
+
+**What stands in the way of 1.1 s at 200,000** is therefore not the tree's depth. It is one collapsed host, which keeps an epoch open for 10 s, and one root, whose work grows with the fleet and whose host is drawn blind.
 
 ## What was tried and dropped
 
