@@ -63,6 +63,9 @@ These decisions shape the rest.
 | [format-4](format-4.md) | How can the datagram format grow without splitting a fleet again? |
 | [format-5](format-5.md) | What goes into format 5, and how is a fleet upgraded to it? |
 | [narrow-links-on-rolls](narrow-links-on-rolls.md) | How does a large headline cross narrow links? |
+| [prompt-nodes](prompt-nodes.md) | Which node is last, and why? |
+| [series-beside-the-headline](series-beside-the-headline.md) | What labelled series cost the headline |
+| [the-storm](the-storm.md) | Why do 100,000 agents have a storm after their first fault? |
 
 ## The settled view
 
@@ -89,6 +92,8 @@ These decisions shape the rest.
 | [quarter-hours](quarter-hours.md) | How is a day in Kolkata read from hours of UTC, and what does that cost? |
 | [row-store](row-store.md) | Which library should keep settlement's rows on disk? |
 | [settling-on-busy-hosts](settling-on-busy-hosts.md) | How fast may a strained node send its rows, and what should a read of them move? |
+| [dormant-votes](dormant-votes.md) | Dormant votes wake only beside witnesses |
+| [marks-of-dropped-rows](marks-of-dropped-rows.md) | Marks of dropped rows |
 
 ## Nodes and fleets
 
@@ -130,6 +135,7 @@ These decisions shape the rest.
 | [folding](folding.md), [too-many-metrics](too-many-metrics.md) | What happens past the budgets for series and names? |
 | [a-limit-for-each-metric](a-limit-for-each-metric.md) | How does a CDN's counter stay exact, and why is it not sharded by series? |
 | [summary-encoding](summary-encoding.md) | How small can a summary be? |
+| [one-ceiling-on-memory](one-ceiling-on-memory.md) | One ceiling on memory |
 
 ## Readings in, answers out
 
@@ -186,6 +192,7 @@ These decisions shape the rest.
 | [ci-side-by-side](ci-side-by-side.md) | Where does CI's time go, and which checks get cores of their own? |
 | [measuring-0.2.0](measuring-0.2.0.md) | Which runs are behind the performance page? |
 | [black-box-audit](black-box-audit.md) | Do the promises hold when checked from outside? |
+| [the-dense-day](the-dense-day.md) | A storm in the simulator |
 
 ## Earlier engines
 

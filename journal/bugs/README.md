@@ -7,6 +7,8 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | File | How it shows |
 | --- | --- |
 | [stops-that-outlived-a-deploy](stops-that-outlived-a-deploy.md) | A minority whose disks took no save for over an epoch, and which then crashes, may pass for a quorum behind a cut. |
+| [a-pair-that-ran-alone](a-pair-that-ran-alone.md) | If a small fleet outgrows 3, 7 or 15 nodes behind a cut, and every disk that knew of the newcomer is lost, those epochs stay owed for eight days. |
+| [the-storm](../the-storm.md#200000-agents) | Among 200,000 agents, one collapsed host makes every epoch late, and up to 13 other nodes end on another answer. A root on a slow host once left a fifth of the fleet out. |
 | [a-final-minute-ahead-of-its-rows](a-final-minute-ahead-of-its-rows.md) | If a returning node's rows take over 40 s to rise, its live answers add to a final minute with no sign. |
 | [marks-of-dropped-rows](../marks-of-dropped-rows.md) | A dated sum that reaches a full node over two minutes late can be dropped with no sign, if another region dated as many writes to that hour. Nodes with a quarter of one peer's room leave all rows to it, and the history then has one copy. |
 | [a-vote-that-two-log-lines-won](a-vote-that-two-log-lines-won.md) | Numbered log fields are misread with no flag if most lines have an empty column, or every user's name has a blank. |
@@ -35,80 +37,122 @@ An entry says so if part of its fault is left.
 - [StatsD miscounted where a colon met tags in the name](a-colon-beside-tags-in-a-name.md)
 - [A compressed log gave counts, and a scale was ignored](a-compressed-log-that-counted.md)
 - [`forget --keep` gave up a node that was running](a-count-that-dropped-a-running-node.md)
+- [Windows waited for a node that was running](a-datagram-of-the-second-stop.md)
 - [A write dated at midnight was in the day before](a-date-in-the-day-before.md)
 - [A deputy that polled twice](a-deputy-that-polled-twice.md)
+- [A final minute grew before it said so](a-final-minute-ahead-of-its-rows.md)
 - [Writes in a folder that was seen only briefly were not awaited](a-folder-that-was-seen-briefly.md)
 - [Windows waited for a node of a region that had been forgotten](a-forgotten-region-that-was-still-awaited.md)
 - [A former name that was forgotten too soon](a-former-name-that-was-forgotten.md)
 - [A scraped gap went unflagged after one still scrape](a-gap-after-a-still-scrape.md)
 - [An OTLP gauge that moved between series counted twice](a-gauge-that-moved-between-series.md)
 - [A held alert lapsed in Alertmanager](a-held-alert-lapsed-in-alertmanager.md)
+- [A key on the nodes that were late](a-key-on-the-nodes-that-were-late.md)
 - [A stand-in passed for proof that no node had aged out](a-lapse-out-of-reach.md)
 - [A leap year's last day hung a read](a-leap-years-last-day-hung-a-read.md)
 - [A metric that first appeared in a recorder's backlog was not missed](a-metric-that-began-in-a-backlog.md)
 - [A scraped metric's gap was flagged only at its ends](a-metric-that-left-a-scraped-page.md)
+- [A new `per` kept the old use](a-new-per-kept-the-old-use.md)
 - [A new stream got an old epoch, and an old one lost a missed epoch](a-new-stream-got-an-old-epoch.md)
 - [A node that had run alone paid every other node's debts](a-node-that-ran-alone.md)
 - [A number that passed a full metric](a-number-that-passed-a-full-metric.md)
+- [A pair that had run alone paid a fleet's debts](a-pair-that-ran-alone.md)
 - [One gzipped reply stopped a plain log](a-plain-log-that-passed-for-compressed.md)
+- [A fault that the audit planted was sometimes none](a-planted-fault-that-was-none.md)
 - [A probe after the goodbyes](a-probe-after-the-goodbyes.md)
 - [A quick job's total was left out](a-quick-jobs-total.md)
+- [A region had no lowest epoch](a-region-had-no-lowest-epoch.md)
 - [A region that shrank was refused](a-region-that-shrank-was-refused.md)
 - [A region that was down passed for empty](a-region-that-was-down-passed-for-empty.md)
 - [A rename to a retired name](a-rename-to-a-retired-name.md)
+- [A minority expected 91 nodes of 90](a-restart-that-passed-for-a-newcomer-abroad.md)
+- [A running node was called departed](a-restart-that-stopped-asking.md)
 - [A restore that read a log again](a-restore-that-read-a-log-again.md)
 - [A rollout went on past a batch that was cut off](a-rollout-past-a-batch-that-was-cut-off.md)
 - [A service's clients could choose the route label](a-route-that-a-client-chose.md)
 - [A row that was too large](a-row-that-was-too-large.md)
 - [A safe pattern lost a metric](a-safe-pattern-lost-a-metric.md)
 - [A safe rate needed the minutes before its range](a-safe-rate-needed-minutes-before-its-range.md)
+- [A restart hid a scraped gap](a-scraped-gap-with-a-restart.md)
+- [A death and then a crash left no quorum](a-second-crash-ended-the-quorum.md)
 - [An epoch between a process's first two OTLP reports was short](a-short-epoch-between-first-reports.md)
 - [A side of a cut made itself a quorum](a-side-that-made-itself-a-quorum.md)
 - [A slow webhook's last word was out of date](a-slow-webhooks-last-word.md)
 - [A start in a stop's last moment](a-start-in-a-stops-last-moment.md)
+- [A start time hid a scraped gap, and a first use passed for one](a-start-time-that-hid-a-scraped-gap.md)
+- [A large fleet's first fault set off a storm](a-storm-after-the-first-fault.md)
 - [A stream exited with 0 after its new series were left out](a-stream-whose-new-series-were-left-out.md)
 - [A tail blamed the wrong region](a-tail-blamed-the-wrong-region.md)
+- [A recorder's tail went to the next minute after a pause](a-tail-that-waited-for-a-paused-agent.md)
+- [A recorder's last set members reached no live answer](a-tails-sets-in-no-live-answer.md)
 - [A view gave an old answer as converged after a pause](a-view-that-was-stale-after-a-pause.md)
+- [Two odd lines won a log's vote, and healthy lines were refused](a-vote-that-two-log-lines-won.md)
+- [StatsD mistook where a tag ended and an IPv6 member began](an-address-after-a-tag.md)
 - [An alert ended when its writer hung](an-alert-ended-when-its-writer-hung.md)
 - [An alert had the wrong writers](an-alert-had-the-wrong-writers.md)
 - [A step back of the clock made an answer final early](an-answer-that-was-final-early.md)
 - [An unreadable row passed for an empty one](an-unreadable-row-passed-for-an-empty-one.md)
+- [An unreadable row was owed twice](an-unreadable-row-was-owed-twice.md)
+- [Blocked keys were not listed](blocked-keys-were-not-listed.md)
 - [Busy quotas starved later keys](busy-quotas-starved-later-keys.md)
+- [Series that kept changing exhausted memory](changing-series-and-memory.md)
 - [Clients that wait lifted their rate](clients-that-wait-lifted-their-rate.md)
+- [Reads of the past timed out on nodes that had exited](contacts-that-outlived-their-goodbyes.md)
+- [Costs after slow replies swung](costs-after-slow-replies-swung.md)
 - [The words of custom log formats moved](custom-formats-whose-words-moved.md)
 - [A cut site denied a compliant key](cut-site-denied-a-compliant-key.md)
+- [Distributions that folded under their ceiling](distributions-that-folded-under-their-ceiling.md)
 - [Hours that were dropped for room turned final after a restart](dropped-hours-after-a-restart.md)
+- [Time that was dropped for room passed for final](dropped-time-that-passed-for-final.md)
 - [Entries that a start could not read](entries-that-a-start-could-not-read.md)
 - [Envoy's failed calls passed](envoys-failed-calls-passed.md)
+- [Faults beside the second fixes of evictions and inputs](faults-beside-the-second-fixes.md)
 - [Flags that safe reads passed](flags-that-safe-reads-passed.md)
+- [Four schedules that ended short](four-schedules-that-ended-short.md)
+- [Minutes were owed by nobody](gaps-that-nobody-covered.md)
 - [Two holes in the checker of windows](holes-in-the-checker-of-windows.md)
+- [Large minutes filled the history in ten minutes](large-minutes-filled-the-history.md)
+- [Large rows crawled on busy hosts](large-rows-crawled-on-busy-hosts.md)
+- [Large rows settled no minute](large-rows-settled-no-minute.md)
+- [Limits behind very slow links](limits-behind-very-slow-links.md)
+- [A lost root, with use on both sides](lost-root-beside-use-on-both-sides.md)
 - [A lost root refilled a quota](lost-root-refilled-a-quota.md)
 - [Scraping within its ceilings took an agent to 1.3 GB](many-large-pages.md)
 - [Minutes that were owed to nobody](minutes-owed-to-nobody.md)
 - [Evicted minutes passed for whole, and whole ones for evicted](minutes-that-passed-for-whole.md)
 - [A new agent gave up in the middle of a fetch](new-agent-gave-up-in-a-fetch.md)
+- [New agents that asked only each other](new-agents-that-asked-only-each-other.md)
 - [The long views listed outages twice, and from before the fleet began](outages-that-were-listed-twice.md)
 - [Positions that did not fit a row](positions-that-did-not-fit-a-row.md)
 - [PromQL differed from Prometheus](promql-differed-from-prometheus.md)
 - [A quick rotation of keys reset quotas](quick-rotation-reset-quotas.md)
+- [Four of five nodes had no quorum](quorums-lost-with-one-node.md)
 - [A recorder moved an epoch's last readings into the next minute](readings-that-slipped-into-the-next-minute.md)
 - [Recipes that passed without figures, or failed with them](recipes-that-passed-without-figures.md)
 - [Replies that a stop waited for](replies-that-a-stop-waited-for.md)
 - [Requests got round the proxies](requests-got-round-the-proxies.md)
 - [Requests' lines were passed over in silence](requests-that-a-log-passed-over.md)
 - [Retries after a crash on a full disk](retries-after-a-crash-on-a-full-disk.md)
+- [Revisions that waited for a token](revisions-that-waited-for-a-token.md)
+- [One node sent 115 MB of roster messages in an epoch](routed-messages-that-multiplied.md)
 - [A scale-in passed for a cut](scale-in-passed-for-a-cut.md)
 - [Silent keys crowded the list](silent-keys-crowded-the-list.md)
 - [Slow links forked the ledger](slow-links-forked-the-ledger.md)
 - [Two slow requests passed for a writer's buffer](slow-requests-that-passed-for-a-buffer.md)
+- [StatsD lines were judged by earlier ones](statsd-lines-judged-by-earlier-ones.md)
 - [StatsD refused counters whose last tag ended in a number](statsd-tags-that-end-in-a-number.md)
 - [Stops outlived a deploy in the saved state](stops-that-outlived-a-deploy.md)
 - [A rollback left sums short for good](sums-of-a-rolled-back-release.md)
+- [Surveys called running nodes unheard](surveys-paid-for-as-upkeep.md)
 - [Two folders of one fleet](two-folders-of-one-fleet.md)
 - [Two forms of syslog's header were not known](two-forms-of-syslogs-header.md)
 - [Uneven traffic passed its rate in a cut](uneven-traffic-in-a-cut.md)
+- [Ended votes counted again](votes-that-came-back.md)
 - [The dashboard hid alerts, steps and totals](what-the-dashboard-hid.md)
 - [Windows that said too little](windows-that-said-too-little.md)
+- [Numbered fields moved in logs with further columns before the date](words-that-moved-before-the-date.md)
+- [Workers that slept lost their rate](workers-that-slept-lost-their-rate.md)
+- [An alert ended when others seemed to take its writer's place](writers-that-seemed-replaced.md)
 
 ## Wrong figures and status
 
