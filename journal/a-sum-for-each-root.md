@@ -25,6 +25,7 @@ A holding is a ledger's name, a stamp and an amount. The name lasts as long as t
 - A node may hear that use is booked before it hears of the withdrawal. So holdings decide requests, but never feed a figure that only rises. The exception is a holding that a booking root has seen unchanged for six rounds. It goes into the lower bound, which 0.2.0 reads.
 - An account has at most eight. Those that are forgotten go behind a horizon, up to which an unknown holding counts as withdrawn. Forgetting them at once would be smaller. But at a heal the majority's root often holds for a round itself, and its withdrawal would put the lost holding behind the horizon.
 - An old node passes use on without the withdrawal. So a node that hears from one withdraws all holdings, and a mixed fleet has 0.2.0's fault.
+- That missed a node that is away for the whole of a rollback. So a ledger also keeps [the last time at which 0.2.0 ran](bugs/a-holding-outlasted-a-rollback.md).
 
 Two roots that are each a majority's still lose the lesser sum. Over slow links they are now [kept from deciding together](bugs/limits-behind-very-slow-links.md).
 
@@ -32,4 +33,6 @@ Two roots that are each a majority's still lose the lesser sum. Over slow links 
 
 A subject names its period by its end alone, which an hour can share with its day. A new field would not do, since 0.2.0 refuses two rows that differ only in that. Moving every period's end by its unit would refill all quotas at the upgrade.
 
-So an ordinary account, which old nodes carry unread, has the length of the first period that was counted under each end. Only a period of another length moves its end.
+We built a third way, and [undid it](bugs/a-new-per-refilled-a-spent-quota.md). An ordinary account, which old nodes carry unread, had the length of the first period that was counted under each end. Only a period of another length moved its end. But two sides of a cut can each have a first, and 0.2.0 looks only under the true end.
+
+So periods that end together still share their use. A cure can come once no supported release names a period by its end alone.

@@ -56,7 +56,7 @@ func (a *Agent) restoreLimits(isCopy bool) {
 	file, err := store.NewDir(path).Read(ledgerFile)
 	if len(file) > 0 {
 		a.limits.restored = limit.NewGate(a.cfg.Epoch, rand.Uint64())
-		err = a.limits.restored.Ledger.Restore(file, isCopy)
+		err = a.limits.restored.Ledger.Restore(file, isCopy, time.Now().Unix())
 	}
 	a.set(err != nil && !store.IsAbsent(err), "quotas_damaged", "some of %s cannot be read: %v. The node takes what has been used of quotas from its peers. "+
 		"Check the disk and --data-dir's permissions; the notice ends at the next start", filepath.Join(path, ledgerFile), err)

@@ -37,7 +37,7 @@ func TestALedgerKeepsWhatIsSpentBeforeAndAfterARewrite(t *testing.T) {
 	file, err := log.dir.Read(ledgerFile)
 	testtool.Must(t, err)
 	next := gateWithQuota()
-	testtool.Must(t, next.Ledger.Restore(file, false))
+	testtool.Must(t, next.Ledger.Restore(file, false, time.Now().Unix()))
 	for _, key := range keys {
 		if verdict(next, key) != limit.OverQuota {
 			t.Errorf("the key that was %s has its quota again", key)

@@ -41,7 +41,8 @@ func NewFleet(s *scenario.Scenario, o sim.Options, rules []limit.Rule) *Fleet {
 		m.gate, m.isNew = nil, true
 		cfg.Gate = func() *limit.Gate {
 			m.gate = limit.NewGate(epoch, seed)
-			_ = m.gate.Ledger.Restore(m.disk, false) // Nothing damages it.
+			now := s.Calendar().Open(s.Base()) + f.Now()
+			_ = m.gate.Ledger.Restore(m.disk, false, int64(now/time.Second)) // Nothing damages it.
 			return m.gate
 		}
 	}

@@ -228,19 +228,36 @@ func TestAWorkerThatSleepsForHalfAMinuteGetsItsRate(t *testing.T) {
 	})
 }
 
+// pulser is a customer whose pulses come so many seconds early.
+func pulser(shift int, high, low float64, period int) customer {
+	pulses := pulsing(high, low, period)
+	shifted := func(second float64, _ int, _ float64, r *rand.Rand) float64 {
+		return pulses(second+float64(shift), 0, 0, r)
+	}
+	return customer{name: fmt.Sprint(shift, " s early, over ", low), workers: 1, habit: shifted, from: 120, low: 0.6, high: 1.2}
+}
+
 func TestPulsesAreHeldWhereverTheyFallInAnEpoch(t *testing.T) {
 	t.Parallel()
 	var customers []customer
 	for shift := range 10 {
 		for _, low := range []float64{0, 0.05, 0.5} {
-			pulses := pulsing(6, low, 20)
-			shifted := func(second float64, _ int, _ float64, r *rand.Rand) float64 {
-				return pulses(second+float64(shift), 0, 0, r)
-			}
-			customers = append(customers, customer{name: fmt.Sprint(shift, " s early, over ", low), workers: 1, habit: shifted, from: 120, low: 0.6, high: 1.2})
+			customers = append(customers, pulser(shift, 6, low, 20))
 		}
 	}
 	newWorld(t, scenario.Options{}, rateOnly).serve(customers, 420, func(int) {})
+}
+
+func TestPulsesThatAreAMinuteApartAreHeld(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "Pulses that are a minute apart can get under half of a rate", "is not held", func(t *testing.T) {
+		var customers []customer
+		for shift := range 10 {
+			customers = append(customers, pulser(shift, 6.6, 0, 60))
+		}
+		newWorld(t, scenario.Options{}, rateOnly).serve(customers, 420, func(int) {})
+	})
 }
 
 // inLastRegion sends a share of the requests to the last of the three regions.

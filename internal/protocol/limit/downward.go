@@ -132,6 +132,7 @@ func (s *Service) takeList(from link.Peer, r *wire.Reader) error {
 // hearFrom takes the release of a message's maker.
 func (s *Service) hearFrom(isEarlier bool) {
 	if isEarlier {
+		s.gate.Ledger.noteMixed(int64(s.Now.Wall / time.Second))
 		s.gate.Ledger.withdrawAll()
 	}
 }
@@ -237,16 +238,21 @@ func (s *Service) takeAsk(from link.Peer, r *wire.Reader) error {
 	}
 	body := appendRank(wire.AppendBool([]byte{formState, p.next}, s.isCurrent() && p.next == 0), s.list.rank)
 	body = wire.AppendBytes(wire.AppendBytes(body, encoded), p.shards)
-	s.deliver(from, appendPostings(body, p.postings), s.part(1))
+	s.deliver(from, binary.AppendVarint(appendPostings(body, p.postings), s.gate.Ledger.mixedUntil.Load()), s.part(1))
 	return nil
 }
 
 func (s *Service) takeState(from link.Peer, r *wire.Reader) error {
 	next, isInStep, has, encoded := r.Byte(), r.Bool(), readRank(r), r.Bytes(link.MaxMessage)
 	p := page{shards: r.Bytes(shards), next: next}
-	if p.postings, p.isEarlier = readPostings(r); r.Err() != nil {
+	var mixedUntil int64
+	if p.postings, p.isEarlier = readPostings(r); !p.isEarlier {
+		mixedUntil = r.Varint()
+	}
+	if r.Err() != nil {
 		return r.Err()
 	}
+	s.gate.Ledger.noteMixed(min(mixedUntil, int64(s.Now.Wall/time.Second)))
 	s.hearFrom(p.isEarlier)
 	hasRisen := s.gate.Ledger.reconcile(p)
 	s.gate.Ledger.expire(s.closedAt())

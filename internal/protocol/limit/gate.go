@@ -77,9 +77,9 @@ type Gate struct {
 // ruleState is a rule, with what outlasts a reload.
 type ruleState struct {
 	Rule
-	// period is the one that was last asked for.
-	period    period
-	decisions [len(Verdicts)]uint64
+	// begins and ends are the Unix times of the period that was last asked for.
+	begins, ends int64
+	decisions    [len(Verdicts)]uint64
 }
 
 // tally is one subject on one node in one epoch.
@@ -208,8 +208,6 @@ type claim struct {
 	Question
 	rule *ruleState
 	plan Plan
-	// period is the quota's, if there is one.
-	period period
 	// tally is the rate's, once that has been looked at. pass is the list's, if the key is throttled.
 	tally *tally
 	pass  float64
@@ -217,7 +215,9 @@ type claim struct {
 
 func (c *claim) rate() Subject { return Subject{Limit: c.rule.Name, Key: c.Key} }
 
-func (c *claim) quota() Subject { return Subject{c.rule.Name, c.Key, c.period.id} }
+func (c *claim) quota(wall time.Duration) Subject {
+	return Subject{c.rule.Name, c.Key, c.rule.periodEnd(wall)}
+}
 
 // timeFor returns how long the rate takes to give so many tokens.
 func (c *claim) timeFor(tokens float64) time.Duration {
@@ -227,7 +227,6 @@ func (c *claim) timeFor(tokens float64) time.Duration {
 // judge counts nothing.
 func (g *Gate) judge(now clock.Time, c *claim) Decision {
 	if c.plan.Quota != Unlimited {
-		c.period = g.periodAt(c.rule, now.Wall, g.caughtUp)
 		if wait := g.awaitQuota(now, c); wait > 0 {
 			return Decision{Verdict: OverQuota, RetryAfter: wait, Record: c.rule.Record}
 		}
@@ -255,10 +254,18 @@ func (g *Gate) admit(now clock.Time, c *claim) {
 		}
 	}
 	if c.plan.Quota != Unlimited && c.Cost > 0 {
-		quota := c.quota()
+		quota := c.quota(now.Wall)
 		g.Ledger.spend(quota, c.plan.Quota, c.Cost)
 		g.tallyOf(quota, c.plan.Quota).admitted += c.Cost
 	}
+}
+
+func (r *ruleState) periodEnd(wall time.Duration) int64 {
+	if now := int64(wall / time.Second); now < r.begins || now >= r.ends {
+		begins, ends := r.Per.Period(time.Unix(now, 0).In(r.Zone))
+		r.begins, r.ends = begins.Unix(), ends.Unix()
+	}
+	return r.ends
 }
 
 // countBlocked counts the first blocked keys of an epoch, among which are the busy ones.
@@ -275,8 +282,8 @@ func (g *Gate) countBlocked(c *claim) {
 
 // awaitQuota returns how long a request must wait for its quota, or zero.
 func (g *Gate) awaitQuota(now clock.Time, c *claim) time.Duration {
-	s, quota, cost := c.quota(), c.plan.Quota, max(c.Cost, 1)
-	rest := time.Duration(c.period.ends)*time.Second - now.Wall
+	s, quota, cost := c.quota(now.Wall), c.plan.Quota, max(c.Cost, 1)
+	rest := time.Duration(s.Ends)*time.Second - now.Wall
 	if g.Ledger.used(s)+cost > quota {
 		return rest
 	}

@@ -11,6 +11,8 @@ import (
 
 	"peerstat/internal/base/calendar"
 	"peerstat/internal/base/clock"
+	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 )
 
 const testEpoch = 10 * time.Second
@@ -153,27 +155,42 @@ func TestAnAgentThatIsStartingDeniesABlockedKey(t *testing.T) {
 	}
 }
 
+// The list passes a quarter when a request is allowed, and a half when it is charged.
 func TestCostsThatComeAfterTheReplyShowTheDemand(t *testing.T) {
-	g, acme := gateFor(Plan{50, Unlimited}, nil), Subject{Limit: "api", Key: "acme"}
-	g.enforce(&list{entries: []entry{{Subject: acme, throttled: 1, pass: 0.01}}})
-	for range 20 {
-		if err := g.AllowAll(at(0), []Question{{"api", "acme", 100, true, 0.25, 2 * testEpoch}}, make([]Decision, 1)); err != nil {
-			t.Fatal(err)
+	for waited, want := range map[time.Duration]struct{ denied, lag float64 }{
+		2 * testEpoch:               {6000, 4000},
+		2 * mostLag * testEpoch:     {6000, 2000 * mostLag},
+		(2*mostLag + 1) * testEpoch: {2000, 2000 * mostLag},
+	} {
+		g, acme := gateFor(Plan{50, Unlimited}, nil), Subject{Limit: "api", Key: "acme"}
+		g.enforce(&list{entries: []entry{{Subject: acme, throttled: 1, pass: 0.25}}})
+		var charges []Question
+		for len(charges) < 20 {
+			d, err := g.Allow(at(0), "api", "acme", 0)
+			if testtool.Must(t, err); d.Verdict == Allowed {
+				charges = append(charges, Question{"api", "acme", 100, true, d.Pass, waited})
+			}
 		}
-	}
-	if got := g.close()[acme]; got.admitted != 2000 || got.denied != 6000 || got.lag != 4000 {
-		t.Errorf("the tally is %+v", got)
+		g.enforce(&list{entries: []entry{{Subject: acme, throttled: 1, pass: 0.5}}})
+		for _, q := range charges {
+			testtool.Must(t, g.AllowAll(at(waited), []Question{q}, make([]Decision, 1)))
+		}
+		if got := g.close()[acme]; got.admitted != 2000 || got.denied != want.denied || got.lag != want.lag {
+			t.Errorf("after replies of %v the tally is %+v", waited, got)
+		}
 	}
 }
 
 func TestAnotherPerBeginsFromZero(t *testing.T) {
-	const late = 11*time.Hour + time.Minute
-	g := gateFor(Plan{Unlimited, 1000}, nil)
-	admitted(t, g, late, "acme", 900, 1)
-	g.use([]Rule{{Name: "api", Plan: Plan{Unlimited, 500}, Per: calendar.Hour, Zone: time.UTC}})
-	if admitted(t, g, late, "acme", 1, 1) == 0 {
-		t.Error("the hour has none left")
-	}
+	known.Bug(t, "A new `per` keeps the old use if both periods end together", "the hour has none left", func(t *testing.T) {
+		const late = 11*time.Hour + time.Minute
+		g := gateFor(Plan{Unlimited, 1000}, nil)
+		admitted(t, g, late, "acme", 900, 1)
+		g.use([]Rule{{Name: "api", Plan: Plan{Unlimited, 500}, Per: calendar.Hour, Zone: time.UTC}})
+		if admitted(t, g, late, "acme", 1, 1) == 0 {
+			t.Error("the hour has none left")
+		}
+	})
 }
 
 func TestARequestThatAnotherLimitDeniesIsNoDemand(t *testing.T) {

@@ -154,6 +154,9 @@ func (l *Ledger) setHoldings(sh *shard, s Subject, a *account, to *holdings) boo
 	return true
 }
 
+// noteMixed takes a Unix time at which an earlier release ran. A node that was away then may bring back a holding that is long booked.
+func (l *Ledger) noteMixed(at int64) { l.mixedUntil.Store(max(l.mixedUntil.Load(), at)) }
+
 // withdrawAll is for a node that hears from an earlier release, which passes on use and drops the word that withdraws its holding.
 // The holders still have the use.
 func (l *Ledger) withdrawAll() {

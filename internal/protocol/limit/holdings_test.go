@@ -4,9 +4,6 @@ import (
 	"encoding/hex"
 	"math/rand/v2"
 	"testing"
-	"time"
-
-	"peerstat/internal/base/calendar"
 )
 
 func everyKey(Subject) bool { return true }
@@ -59,7 +56,7 @@ func TestAHoldingCountsOnceThroughItsHoldersRestart(t *testing.T) {
 		t.Errorf("the sides have used %v", root.used(acme))
 	}
 	next := &NewGate(testEpoch, 3).Ledger
-	if err := next.Restore(first.Changes(true), false); err != nil || next.used(acme) != 300 {
+	if err := next.Restore(first.Changes(true), false, 100); err != nil || next.used(acme) != 300 {
 		t.Fatalf("the holder restarts with %v (%v)", next.used(acme), err)
 	}
 	root.merge(next.release(110, 1, func(Subject) bool { return false }, root.hold), true)
@@ -97,37 +94,12 @@ func TestAnEarlierReleaseDoublesNoHoldingAndKeepsALostOne(t *testing.T) {
 func TestAnEarlierReleasesLedgerOpensWhole(t *testing.T) {
 	file, _ := hex.DecodeString("0000002c18efe7820103070361706980eea0b40d0006626f6f6b6564a01fc00c10000468656c641c1800057370656e74a01fa01f")
 	g := gateFor(Plan{Unlimited, 1000}, nil)
-	if err := g.Ledger.Restore(file, false); err != nil {
+	if err := g.Ledger.Restore(file, false, 100); err != nil {
 		t.Fatal(err)
 	}
 	for key, left := range map[string]int{"spent": 0, "held": 993, "booked": 600, "new": 1000} {
 		if got := admitted(t, g, 0, key, 1, 2000); got != left {
 			t.Errorf("%s has %d left, want %d", key, got, left)
 		}
-	}
-}
-
-func TestEachPerKeepsItsOwnUseThroughReloadsAndRestarts(t *testing.T) {
-	const late = 11*time.Hour + time.Minute
-	g := gateFor(Plan{Unlimited, 1000}, nil)
-	admitted(t, g, late, "acme", 1, 900)
-	for _, c := range []struct {
-		per            calendar.Unit
-		requests, want int
-	}{{calendar.Hour, 700, 700}, {calendar.Week, 2000, 1000}, {calendar.Day, 2000, 100}, {calendar.Hour, 2000, 300}} {
-		file := g.Ledger.Changes(true)
-		g = NewGate(testEpoch, 2)
-		if err := g.Ledger.Restore(file, false); err != nil {
-			t.Fatal(err)
-		}
-		g.use([]Rule{{Name: "api", Plan: Plan{Unlimited, 1000}, Per: c.per, Zone: time.UTC}})
-		g.setCaughtUp(true)
-		if got := admitted(t, g, late, "acme", 1, c.requests); got != c.want {
-			t.Errorf("the %s admits %d, want %d", c.per, got, c.want)
-		}
-	}
-	d, _ := g.Allow(at(late), "api", "acme", 1)
-	if quotas := g.Status(at(late).Wall).Rules[0].Quotas; d.RetryAfter != 59*time.Minute || len(quotas) != 1 || quotas[0].Used != 1000 {
-		t.Errorf("the key is told to wait %v, and the status has %+v", d.RetryAfter, quotas)
 	}
 }

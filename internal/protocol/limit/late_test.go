@@ -10,6 +10,7 @@ import (
 
 	"peerstat/internal/protocol/limit"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -55,9 +56,21 @@ func TestAFloodGainsNothingByPassingForASleeper(t *testing.T) {
 	}
 }
 
-// A key asks at a cost of zero, for twice its rate, and is charged after each reply.
 func TestARateThatIsChargedAfterSlowRepliesIsHeld(t *testing.T) {
 	t.Parallel()
+	chargeAfterReplies(t, 1, time.Second, 8*time.Second, 15*time.Second, 30*time.Second)
+}
+
+func TestALargeFloodThatIsChargedAfterSlowRepliesIsHeld(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "A rate that is charged after slow replies swings under a large flood, or for workers that wait", "is not held", func(t *testing.T) {
+		chargeAfterReplies(t, 10, 28*time.Second, 29*time.Second, 30*time.Second)
+	})
+}
+
+// chargeAfterReplies has a key for each wait. It asks 100 times a second at a cost of zero, and is charged so long after it is allowed.
+func chargeAfterReplies(t *testing.T, cost float64, waits ...time.Duration) {
 	const seconds = 600
 	type reply struct {
 		limit.Question
@@ -66,7 +79,6 @@ func TestARateThatIsChargedAfterSlowRepliesIsHeld(t *testing.T) {
 	}
 	w, r := newWorld(t, scenario.Options{}, limit.Plan{Rate: rate, Quota: limit.Unlimited}), rand.New(rand.NewPCG(*seed, 5))
 	w.run(4*epoch, nil)
-	waits := []time.Duration{time.Second, 8 * time.Second, 15 * time.Second, 30 * time.Second}
 	customers, due := make([]customer, len(waits)), make([][]reply, len(waits))
 	for i, wait := range waits {
 		customers[i] = customer{name: fmt.Sprint("replies of ", wait), from: 300, low: 0.85, high: 1.15, admitted: make([]float64, seconds), refused: make([]float64, seconds)}
@@ -78,11 +90,11 @@ func TestARateThatIsChargedAfterSlowRepliesIsHeld(t *testing.T) {
 					machine, q := r.IntN(nodes), limit.Question{Limit: "api", Key: c.name}
 					d, err := w.Ask(machine, q)
 					if testtool.Must(t, err); d.Verdict != limit.Allowed {
-						c.refused[second]++
+						c.refused[second] += cost
 						continue
 					}
-					c.admitted[second]++
-					q.Cost, q.IsServed, q.Pass, q.Waited = 1, true, d.Pass, waits[i]
+					c.admitted[second] += cost
+					q.Cost, q.IsServed, q.Pass, q.Waited = cost, true, d.Pass, waits[i]
 					due[i] = append(due[i], reply{q, machine, w.Now() + waits[i]})
 				}
 				for ; len(due[i]) > 0 && due[i][0].at <= w.Now(); due[i] = due[i][1:] {

@@ -35,6 +35,8 @@ type Ledger struct {
 	holder uint32
 	// mayHaveHoldings is clear if all are withdrawn.
 	mayHaveHoldings atomic.Bool
+	// mixedUntil is the last Unix time at which an earlier release is known to have run. That may have booked any holding from before then.
+	mixedUntil atomic.Int64
 	// forgotten counts the keys whose use was dropped to make room.
 	forgotten atomic.Uint64
 }
@@ -210,7 +212,8 @@ func (l *Ledger) raise(sh *shard, s Subject, a *account, to standing) bool {
 // take merges a posting into its account, and reports whether that has changed.
 func (l *Ledger) take(sh *shard, p posting, a *account) bool {
 	hasRisen := l.raise(sh, p.Subject, a, p.standing)
-	return l.setHoldings(sh, p.Subject, a, a.holdings.merged(p.holdings)) || hasRisen
+	isStale := func(one holding) bool { return one.amount > 0 && one.stamp <= l.mixedUntil.Load() }
+	return l.setHoldings(sh, p.Subject, a, a.holdings.merged(p.holdings).without(isStale)) || hasRisen
 }
 
 // used returns the most that this node knows a key to have used.

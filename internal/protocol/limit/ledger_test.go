@@ -36,7 +36,7 @@ func TestASavedLedgerIsRestored(t *testing.T) {
 		"a bad middle": {file: damaged, isLoud: true, want: "10 0 3 7"},
 	} {
 		next := &NewGate(testEpoch, 1).Ledger
-		err := next.Restore(c.file, c.isCopy)
+		err := next.Restore(c.file, c.isCopy, 100)
 		got := fmt.Sprint(next.used(subject("spent")), next.used(subject("released")), next.used(subject("held")), next.used(subject("booked")))
 		if got != c.want || (err != nil) != c.isLoud {
 			t.Errorf("%s gives %s (%v), want %s", name, got, err, c.want)

@@ -180,24 +180,31 @@ func readHoldings(r *wire.Reader) *holdings {
 	return h
 }
 
-func encodeRecord(postings []posting, holder uint32) []byte {
-	return binary.BigEndian.AppendUint32(appendPostings([]byte{recordFormat}, postings), holder)
+// record is one frame of a saved ledger.
+type record struct {
+	postings []posting
+	// holder and mixedUntil are the ledger's, unless an earlier release wrote the record.
+	holder     uint32
+	mixedUntil int64
+	isEarlier  bool
 }
 
-// readRecord gives the holder zero for an earlier release's record.
-func readRecord(record []byte) (postings []posting, holder uint32, err error) {
-	r := wire.NewReader(record)
+func (c record) encode() []byte {
+	return binary.AppendVarint(binary.BigEndian.AppendUint32(appendPostings([]byte{recordFormat}, c.postings), c.holder), c.mixedUntil)
+}
+
+func readRecord(frame []byte) (c record, err error) {
+	r := wire.NewReader(frame)
 	if r.Byte() != recordFormat {
 		r.Fail("the record has an unknown format")
 	}
-	postings, isEarlier := readPostings(r)
-	if !isEarlier {
-		holder = r.Uint32()
+	if c.postings, c.isEarlier = readPostings(r); !c.isEarlier {
+		c.holder, c.mixedUntil = r.Uint32(), r.Varint()
 	}
 	if r.Err() != nil {
-		return nil, 0, r.Err()
+		return record{}, r.Err()
 	}
-	return postings, holder, nil
+	return c, nil
 }
 
 func appendRank(b []byte, k rank) []byte {

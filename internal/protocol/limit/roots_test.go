@@ -150,9 +150,9 @@ func TestUseOnBothSidesAddsUpThoughOneLosesItsRoot(t *testing.T) {
 }
 
 // behindASlowLink has three floods and a quota's key, while one region's links are slower by a delay each way.
-func behindASlowLink(t *testing.T, region int, delay time.Duration) {
+func behindASlowLink(t *testing.T, o scenario.Options, region int, delay time.Duration) {
 	const quota = 3000
-	w := newWorld(t, scenario.Options{}, limit.Plan{})
+	w := newWorld(t, o, limit.Plan{})
 	w.withQuota(quota)
 	w.run(2*epoch, nil)
 	w.Impair(scenario.LinkFault{From: scenario.Regions(region), To: scenario.Regions((region+1)%3, (region+2)%3), Delay: delay})
@@ -173,13 +173,24 @@ func behindASlowLink(t *testing.T, region int, delay time.Duration) {
 
 func TestLimitsHoldBehindAVerySlowLink(t *testing.T) {
 	t.Parallel()
-	behindASlowLink(t, 2, 1500*time.Millisecond)
+	behindASlowLink(t, scenario.Options{}, 2, 1500*time.Millisecond)
 }
 
 func TestLimitsHoldBehindALinkThatSplitsTheTree(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	known.Bug(t, "Behind a link that is two seconds slower each way, rates and quotas are not held", "is not held", func(t *testing.T) {
-		behindASlowLink(t, 2, 3*time.Second)
+		behindASlowLink(t, scenario.Options{}, 2, 2*time.Second)
+	})
+}
+
+// About one fleet in twelve shows it, so the test draws fleets until one does.
+func TestLimitsHoldBehindAVerySlowLinkInEveryFleet(t *testing.T) {
+	testtool.Long(t)
+	t.Parallel()
+	known.Bug(t, "Behind a link that is 1.5 s slower each way, some fleets miss a rate for a while", "is not held to its rate", func(t *testing.T) {
+		for fleet := uint64(1); fleet <= 100 && !t.Failed(); fleet++ {
+			behindASlowLink(t, scenario.Options{Seed: fleet}, 1+int(fleet%2), 1500*time.Millisecond)
+		}
 	})
 }

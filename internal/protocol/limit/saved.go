@@ -45,24 +45,28 @@ func (l *Ledger) Changes(all bool) []byte {
 	}
 	var file []byte
 	for chunk := range slices.Chunk(sorted(postings), maxRows) {
-		file = disk.AppendFrame(file, encodeRecord(chunk, l.holder))
+		file = disk.AppendFrame(file, record{postings: chunk, holder: l.holder, mixedUntil: l.mixedUntil.Load()}.encode())
 	}
 	return file
 }
 
-// Restore takes all that it can read of an earlier process's file. From a copy of a disk it takes no held use,
+// Restore takes all that it can read of an earlier process's file, at a Unix time. From a copy of a disk it takes no held use,
 // which the original may have passed on, nor the name that it was held by.
-func (l *Ledger) Restore(file []byte, isCopy bool) (err error) {
-	for record, isSound := range disk.AllFrames(file) {
+func (l *Ledger) Restore(file []byte, isCopy bool, now int64) (err error) {
+	for frame, isSound := range disk.AllFrames(file) {
 		if !isSound {
 			err = errors.New("a checksum is wrong")
 			continue
 		}
-		postings, holder, readErr := readRecord(record)
-		if err = cmp.Or(err, readErr); holder != 0 && !isCopy {
-			l.holder = holder
+		c, readErr := readRecord(frame)
+		if err = cmp.Or(err, readErr); c.holder != 0 && !isCopy {
+			l.holder = c.holder
 		}
-		for _, p := range postings {
+		if c.isEarlier {
+			c.mixedUntil = now
+		}
+		l.noteMixed(min(c.mixedUntil, now))
+		for _, p := range c.postings {
 			l.update(p.Subject, func(sh *shard, a *account) {
 				l.take(sh, p, a)
 				if !isCopy {

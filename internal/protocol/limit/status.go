@@ -66,12 +66,10 @@ func (g *Gate) Status(wall time.Duration) Status {
 		Version: g.version, Versions: l.versions, Epoch: l.epoch, Nodes: l.nodes, Partial: l.partial > 0, Omitted: l.omitted,
 		Uncounted: g.uncounted, Forgotten: g.Ledger.forgotten.Load(),
 	}
-	periods := map[string]int64{}
 	for _, r := range g.rules {
 		s.Rules = append(s.Rules, RuleStatus{Rule: r.Rule, Decisions: r.decisions})
 		if r.Per != "" {
-			p := g.periodAt(r, wall, false)
-			periods[r.Name], s.Rules[len(s.Rules)-1].Ends = p.id, time.Unix(p.ends, 0).In(r.Zone)
+			s.Rules[len(s.Rules)-1].Ends = time.Unix(r.periodEnd(wall), 0).In(r.Zone)
 		}
 	}
 	g.mu.Unlock()
@@ -92,14 +90,14 @@ func (g *Gate) Status(wall time.Duration) Status {
 		case e.Ends == blocked && plan.Rate == 0:
 			r.Rates = append(r.Rates, RateStatus{Key: e.Key, Demand: e.demand / g.epoch.Seconds()})
 		case e.Ends == blocked && plan.Quota == 0:
-			r.Quotas = append(r.Quotas, QuotaStatus{Key: e.Key, Used: g.Ledger.used(Subject{e.Limit, e.Key, periods[e.Limit]})})
+			r.Quotas = append(r.Quotas, QuotaStatus{Key: e.Key, Used: g.Ledger.used(Subject{e.Limit, e.Key, r.Ends.Unix()})})
 		case e.Ends != blocked && plan.Rate != 0 && plan.Rate != Unlimited:
 			r.Rates = append(r.Rates, e.status(g.epoch))
 		}
 	}
 	g.Ledger.each(func(_ *shard, subject Subject, a *account) {
 		r := byName[subject.Limit]
-		if r == nil || periods[r.Name] != subject.Ends {
+		if r == nil || r.Ends.Unix() != subject.Ends {
 			return
 		}
 		q, e := QuotaStatus{Key: subject.Key, Quota: r.planOf(subject.Key).Quota, Used: a.used(g.Ledger.holder)}, l.find(subject)
