@@ -37,7 +37,8 @@ A tester then showed [three more faults](bugs/a-second-crash-ended-the-quorum.md
 ## Checks
 
 `faults.TestNoScheduleMakesBothSidesOfACutQuorums` keeps one cut, and within a few epochs moves, stops, crashes and adds nodes, empties disks, and makes nodes deaf or mute. The first rule had two quorums in 2 of 250 schedules.
-At 55 to 85% loss with one death, the first rule lost its quorum in 18 of 100 runs.
+At 55 to 85% loss with one death, the first rule lost its quorum in 18 of 100 runs, and this one in none of 280.
+It lost 1 of 100 while a node whose vote had ended was never a witness. Now it is one until a quorum has left it out of account.
 
 The simulator saves a changed vote at once only with `SavesVotes`. All older tests keep disks that are up to a minute stale.
 
@@ -49,5 +50,6 @@ An operator is needed if, while there is no quorum, over half of the voters lose
 ## What is left
 
 - Witnesses are counted, and not named. A restored snapshot is one, and so is a node that crashes while its disk takes no save.
+- Votes end by date, so at heavy loss a node that hears no quorum can lose its vote with an absent one.
 - A side that has every node it knows of is a quorum. So two remain if all the voters of one side move to the other on empty disks, and newcomers carry on behind them.
 - An agent of be262857 drops these counts from the summaries that it merges. Votes then last as they do in that release.

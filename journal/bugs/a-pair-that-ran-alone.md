@@ -12,8 +12,11 @@
 | Mark the exact size | Nodes differ on that for an epoch at each change. |
 | Count nodes when two fleets show | Debts that outlast the roster are known only from covers. |
 
-**Tests.** `window_small_fleet_test.go` in `lab/faults`. 700 random schedules and 300 random deploys had no new wait.
+**Tests.** `window_small_fleet_test.go` in `lab/faults`. 300 random deploys had no new wait, and 1,300 random schedules had one.
 
 **Cost.** About 40 bytes a node and epoch, or 2%, in fleets of up to 15, and one small file in the write log. Earlier releases ignore both.
 
 **What is left.** The joining fleet is trusted if it has over 15 nodes, has ever shrunk, or is in the same range of sizes as the other or a higher one. `faults.TestAFleetOfLikeSizePaysNoDebtOfTheFleetThatItJoins` shows that.
+
+The one wait is schedule 40017. A fleet of three gained a fourth node behind a cut, and all crashed before any disk had its name. Only its rows say that there were four, so nobody covers that epoch again. An agent saves a new size within a second, and the simulator does not.
+To trust the covers unless a quorum's rows expect more would end that wait. But a pair would then pay the debts of a fleet that had no quorum.

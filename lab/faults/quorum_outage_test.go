@@ -157,22 +157,28 @@ func TestACrashSoonAfterADeathLeavesAQuorum(t *testing.T) {
 	})
 }
 
-// It had stopped before the cut, and starts beside two whose votes have ended, and two that have moved on empty disks.
+// It had stopped or crashed before the cut, and starts beside two whose votes have ended, and two that have moved on empty disks.
 func TestANodeThatHadLeftTheElectorateIsNoWitness(t *testing.T) {
-	t.Parallel()
-	l, moved := openLedger(t, inRegions(t, ordinary, 8), span(6, 8), forgetting(true, 3*time.Minute)), span(1, 3)
-	l.halt(5)
-	l.run(3 * l.s.Epoch)
-	heal := l.Cut(scenario.Nodes(3, 4, 5))
-	l.startAll(span(6, 8), scenario.EmptyDisk)
-	l.run(9 * l.s.Epoch)
-	l.halt(moved...)
-	heal()
-	l.Cut(scenario.Nodes(1, 2, 3, 4, 5))
-	l.s.Seeds = span(0, 5)
-	l.startAll(moved, scenario.EmptyDisk)
-	l.Start(5, scenario.SameDisk)
-	l.judgeBothSides(0, 3)
+	each(t, map[string]bool{"by a stop": false, "by a crash": true}, func(t *testing.T, crashes bool) {
+		l := openLedgerWith(t, inRegions(t, ordinary, 8), span(6, 8), sim.Options{SavesVotes: true, Configure: forgetting(true, 3*time.Minute)})
+		if crashes {
+			l.Kill(5)
+			l.run(4 * l.s.Epoch)
+		} else {
+			l.halt(5)
+		}
+		l.run(3 * l.s.Epoch)
+		heal, moved := l.Cut(scenario.Nodes(3, 4, 5)), span(1, 3)
+		l.startAll(span(6, 8), scenario.EmptyDisk)
+		l.run(9 * l.s.Epoch)
+		l.halt(moved...)
+		heal()
+		l.Cut(scenario.Nodes(1, 2, 3, 4, 5))
+		l.s.Seeds = span(0, 5)
+		l.startAll(moved, scenario.EmptyDisk)
+		l.Start(5, scenario.SameDisk)
+		l.judgeBothSides(0, 3)
+	})
 }
 
 // Two of four are enough, since the other two cannot have been a quorum.

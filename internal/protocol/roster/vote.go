@@ -121,12 +121,14 @@ func (r *Roster) endAbsentVotes(epoch int64) {
 	ending := min(r.votelessAfter(), int32(r.silentEpochs())) - 1
 	for _, h := range r.shards {
 		for i := range h.entries {
-			// A total that crossed a cut may have renewed the vote in the epoch after the node was last seen.
-			switch e := &h.entries[i]; {
-			case e.state == gone, e.isSilent() && max(e.missed, h.absentFor) >= ending:
-				r.endVotes(min(h.epochOf(e.stamp)+1, epoch-1))
-			case e.state == up && h.absentFor >= ending:
-				r.endVotes(min(epoch-int64(h.absentFor)+1, epoch-1))
+			e := &h.entries[i]
+			missed, seen := max(e.missed, h.absentFor), epoch-int64(h.absentFor)
+			if e.state == gone || e.isSilent() {
+				seen = h.epochOf(e.stamp)
+			}
+			// A total that crossed a cut may have renewed the vote in the epoch after. One more shows that the node has left the electorate.
+			if hasLeft := e.state == gone || missed > ending; e.state == gone || e.state == up && missed >= ending {
+				r.endVotes(min(seen+1+int64(oneIf(hasLeft)), epoch-1))
 			}
 		}
 	}
@@ -139,14 +141,16 @@ func (r *Roster) endVotes(until int64) {
 	}
 }
 
-// learnEndedVotes takes any total. A node whose last quorum is among those that have ended is no witness either.
+// learnEndedVotes takes any total. A node whose vote has only just ended may still be in the electorate, and stays a witness.
 func (r *Roster) learnEndedVotes(t *total.Total) {
 	if t.Votes.Ended == 0 {
 		return
 	}
 	until := t.Epoch - int64(t.Votes.Ended)
-	if r.endVotes(until); r.votedIn() <= until && r.voter.At != 0 {
+	if r.endVotes(until); r.votedIn() < until-1 {
 		r.voter.At = 0
+	}
+	if r.votedIn() <= until {
 		r.loseVote()
 	}
 }
