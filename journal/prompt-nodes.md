@@ -37,8 +37,9 @@ The real agents ran while the machine lost about half its CPU to other tenants. 
 | Stop waiting for a child whose twin has delivered | 0.96 | 25 | 2.35 | 9.1 |
 | Stretch waits less | 0.94 | 30 | 2.28 | 9.2 |
 | All of them | 0.80 | 10 | 1.47 | 9.7 |
+| **As it ships,** with the changes for [the storm](the-storm.md) | 0.86 | 23 | 1.38 | 9.0 |
 
-A node is *overloaded* if its replies are congested, or it is strained and its timers are over 150 ms late. A mean's standard error is about 0.03 s, so only the first option and the sum are told from chance.
+A node is *overloaded* if its replies are congested, or it is strained and its timers are over 150 ms late. As it ships, a strained node probes ahead only while it is under 50 ms late, for the reason below. A mean's standard error is about 0.03 s, so only the first option and the sum are told from chance.
 The options gain more together, since a node that is quicker in one step otherwise waits in the next.
 
 | Option, on the dense day | Mean first, s | 90th percentile of epochs, s | KB | Datagrams |
@@ -58,18 +59,21 @@ An older agent ignores the flag and sets none, so its latecomers cost a mixed fl
 
 ## What it costs elsewhere
 
-| | Before | After |
+| | Before | As it ships |
 | --- | --- | --- |
-| Starved day, seeds 1 to 8: whole epochs; median first; datagrams | 62 of 64; 1.09 s; 20.0 | 61 of 64; 1.10 s; 20.1 |
-| Queue run, seeds 501 to 512: whole epochs; median first; median and worst KB | 72 of 72; 0.74 s; 6.2 and 8.1 | 72 of 72; 0.76 s; 6.1 and 12.6 |
+| Starved day, seeds 1 to 8: whole epochs; median first; datagrams | 62 of 64; 1.09 s; 20.0 | 63 of 64; 1.07 s; 20.3 |
+| Queue run, seeds 501 to 512: whole epochs; median first; median and worst KB | 72 of 72; 0.74 s; 6.2 and 8.1 | 72 of 72; 0.72 s; 5.9 and 7.3 |
 
 ## What failed, and wrong guesses
 
 - **Revising sooner.** A version costs a slow core about 160 ms, so versions 125 ms apart queued behind each other. The slowest 1% got them later than before: 2.10 s against 1.88.
+- **Probing ahead until a node is 150 ms late.** The starved day showed nothing, but `TestOneSlowHostSoonStopsHoldingUpTheFleet` failed in 8 of 8 draws: a slow host stayed out of every epoch. With 50 ms it failed in none of 16. The likely reason, not traced, is that the healthy hosts' probes kept it from catching up.
+- **Ending waits sooner, and dropping the allowance for queues,** gained too little alone, and the storm's changes replaced the first.
 - **That stand-ins' overlapping sums were a main cause.** A tree of five levels with three times the crashes took 0.61 s at the mean, and asking for nodes apart was 2 ms of it.
 - **That waits for dead children were the tail.** They are the largest share of a usual epoch, but at 100,000 real agents the heads of regions had sent by 0.3 to 0.4 s. The rest was at the root.
 - **A simulator with whole cells on one core.** A failover then made its own core late, and the mean was 1.29 s. Real cells are spread over hosts.
 - **Polling later in a fleet whose totals come late** was not built. It would save two datagrams a leaf, and add up to 0.6 s where both parents die with the parts.
+- **Two cures for slow links.** Where every link is 450 to 600 ms slower, a series shard ends short in 7 of 200 fleets, after three or four losses in a row at 2 s each. Sending the message in place of a probe gave 7 and 8. Fitting an offer's tries into the time before the freeze gave 5, and 9 of 16 fleets short behind a deep queue against 10. Neither ships.
 
 ## What is left
 

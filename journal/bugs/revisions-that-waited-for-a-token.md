@@ -18,6 +18,8 @@
 
 The real runs differ in other changes too. The run of 10,000 left no traces, so its cause is inferred. Four simulated dense days with such a cut ended whole in all 16 epochs after the fix.
 
+A spike's epoch on the starved day was not whole in 7 of 16 fleets before, and in 8 of 48 after, so that known issue stays.
+
 **Cost.** The starved day sent 20.1 datagrams a node, against 20.0.
 
 **Tests.** `link.TestAcknowledgedTimelyMessagesLeaveAStarvedLinkItsBudget` and `faults.TestALeafGetsTheRevisionThatABurstOfLossKeptFromIt`.
