@@ -57,6 +57,17 @@ Twenty-four epochs cannot tell 0.1 s from chance. The datagrams are steady.
 An offer now says whether all its nodes were late themselves: over 350 ms after the close, or behind a slow link. For any other the root revises soon, until 2.5 s.
 An older agent ignores the flag and sets none, so its latecomers cost a mixed fleet up to four more revisions.
 
+## On real agents
+
+These had 700 agents on seven cores, no delay, and 4% crashing at each of eight closes. They are too few, and too small, to show the tail. The run of 2,900 was not repeated.
+
+| | Median epoch's first, s | Worst, s |
+| --- | --- | --- |
+| 0.2.0, two runs | 0.47 and 0.45 | 0.78 and 0.78 |
+| As it ships, one run between them | 0.46 | 0.68 |
+
+A fleet of 180 in which every second agent was 0.2.0 held 8 epochs of 8, with pauses and crashes. [The storm](the-storm.md) has the runs of 100,000.
+
 ## What it costs elsewhere
 
 | | Before | As it ships |
