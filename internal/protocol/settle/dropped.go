@@ -297,13 +297,24 @@ func (q Query) evictedDetail(index []entry) (gaps []gap) {
 // IsAbsent reports whether a row of a read's result only says that its step has been dropped, as may others that have no row.
 func (r Row) IsAbsent() bool { return r.Weight == 0 }
 
+// hasMarksFor reports whether the node has marks that may bear on a query.
+func (s *Service) hasMarksFor(q Query) bool {
+	return q.Shard == TopShard(0) && q.Step >= 0 && len(s.Store.Dropped().marks) > 0
+}
+
+// withOwnMarks is withDropped for the result of an earlier release, which has no marks.
+// Nothing shows which of the marked rows it has, so it is taken to lack those that this node does.
+func (s *Service) withOwnMarks(q Query, result []Row) ([]Row, error) {
+	q.marks, q.epochs = s.Store.Dropped().marks, s.Epochs
+	return q.withDropped(result, s.held(q.Shard), nil, s.Figures)
+}
+
 // withDropped flags the rows of a top shard's result whose steps have any dropped time. It adds one for the first such step, or step with a gap, that has none.
 func (q Query) withDropped(result []Row, top *shard, gaps []gap, figures Figures) (_ []Row, err error) {
 	if q.Shard.Level != History {
 		return result, nil
 	}
 	if q.Shard.MetricShard == 0 {
-		gaps = append(gaps, q.evictedDetail(top.rows)...)
 		for _, d := range top.droppedTimes(q.marks) {
 			gaps = append(gaps, gap{stretch: d})
 		}
@@ -338,11 +349,13 @@ func AnyDropped(rows []Row) bool {
 }
 
 // appendDoubts ends a reply with the flags of its rows. Its first byte is all that earlier releases read.
-func appendDoubts(b []byte, rows []Row) []byte {
-	if AnyOneSided(rows) || AnyDropped(rows) {
-		b = wire.AppendBool(b, true)
+// The rest is left out if no row has dropped time, unless the reader asks for it in full.
+func appendDoubts(b []byte, rows []Row, inFull bool) []byte {
+	inFull = inFull || AnyDropped(rows)
+	if isDoubted := AnyOneSided(rows) || AnyDropped(rows); isDoubted || inFull {
+		b = wire.AppendBool(b, isDoubted)
 	}
-	if !AnyDropped(rows) {
+	if !inFull {
 		return b
 	}
 	bits := make([]byte, (len(rows)+7)/8)
@@ -354,15 +367,16 @@ func appendDoubts(b []byte, rows []Row) []byte {
 	return append(wire.AppendBool(b, AnyOneSided(rows)), bits...)
 }
 
-// readDoubts sets the flags that appendDoubts wrote.
-func readDoubts(r *wire.Reader, rows []Row) []Row {
-	isOneSided := r.Len() > 0 && r.Bool()
-	if bytes := (len(rows) + 7) / 8; r.Len() > bytes {
+// readDoubts sets the flags that appendDoubts wrote, and reports whether they were in full.
+func readDoubts(r *wire.Reader, rows []Row) (inFull bool) {
+	isOneSided, bytes := r.Len() > 0 && r.Bool(), (len(rows)+7)/8
+	if inFull = r.Len() > bytes; inFull {
 		isOneSided = r.Bool()
 		bits := r.Take(bytes)
 		for i := range rows {
 			rows[i].Dropped = bits[i/8]&(1<<(i%8)) != 0
 		}
 	}
-	return setOneSided(rows, isOneSided)
+	setOneSided(rows, isOneSided)
+	return inFull
 }

@@ -174,6 +174,8 @@ type testNode struct {
 	minute  Row
 	// serveRows, if not nil, takes rows in the place of the service.
 	serveRows func(*Service, link.Sender, []byte)
+	// ignoresMarks has it answer fetches as releases before the marks of dropped rows do.
+	ignoresMarks bool
 }
 
 func newFleet(t *testing.T, seed uint64, regions ...int) *fleet {
@@ -385,6 +387,9 @@ func (n *testNode) Transmit(to netip.AddrPort, payload []byte) {
 func (n *testNode) Handle(from link.Sender, kind link.Kind, body []byte) error {
 	if kind == link.KindRows && n.serveRows != nil {
 		n.serveRows(n.service, from, body)
+		return nil
+	}
+	if kind == link.KindRead && n.ignoresMarks && n.serveWithoutMarks(from, body) {
 		return nil
 	}
 	err := n.service.Handle(from, kind, body)

@@ -304,6 +304,9 @@ func (q Query) answer(index []entry, subtotals map[Key]subtotal, store Store, fi
 			return nil, missed, ErrTooLarge
 		}
 	}
+	if q.Shard == TopShard(0) {
+		gaps = append(gaps, q.evictedDetail(index)...)
+	}
 	result, err = q.withDropped(result, &shard{rows: index}, gaps, figures)
 	return result, missed, err
 }

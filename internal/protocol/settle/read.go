@@ -168,6 +168,7 @@ func (s *Service) expireReads() {
 
 func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 	id, form, stage, q := r.Uint16(), r.Byte(), Level(r.Byte()), readQuery(r)
+	hasMarks := r.Len() > 0 && r.Bool()
 	switch {
 	case r.Err() != nil:
 	case form == weighs:
@@ -186,7 +187,7 @@ func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 			if s.Now.Mono >= until {
 				return
 			}
-			body := fetchReply(s.replyHead(id), rows, err)
+			body := fetchReply(s.replyHead(id), rows, err, hasMarks)
 			if len(body) > link.MaxBody && !s.reads.serveOnce(fetchID{from.Peer, from.Boot, id}, until) {
 				return
 			}
@@ -198,11 +199,11 @@ func (s *Service) serveRead(from link.Sender, r *wire.Reader) {
 }
 
 // fetchReply adds the rows or the failure of a read to the head of a reply. It copies no rows that cannot fit.
-func fetchReply(head []byte, rows []Row, err error) []byte {
+func fetchReply(head []byte, rows []Row, err error, doubtsInFull bool) []byte {
 	const mostPerRow = 48
 	if bytes := bytesOf(rows); err == nil && bytes <= link.MaxMessage {
 		body := append(make([]byte, 0, len(head)+bytes+mostPerRow*(1+len(rows))), head...)
-		if body = appendDoubts(appendRows(append(body, 0), rows), rows); len(body) <= link.MaxMessage {
+		if body = appendDoubts(appendRows(append(body, 0), rows), rows, doubtsInFull); len(body) <= link.MaxMessage {
 			return body
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"peerstat/internal/base/wire"
 	"peerstat/internal/protocol/link"
 )
 
@@ -305,7 +306,14 @@ func (s *Service) fetchFrom(w *search, from *candidate, done func([]Row, error))
 		s.read(w.query, next, done)
 		return
 	}
-	s.ask(w, from, w.query.append([]byte{fetches, byte(next)}), readFor, func(r *reply) {
+	body, hasMarks := w.query.append([]byte{fetches, byte(next)}), s.hasMarksFor(w.query)
+	if hasMarks {
+		if !w.query.Cuts { // The query has left that field out.
+			body = wire.AppendBool(body, false)
+		}
+		body = wire.AppendBool(body, true)
+	}
+	s.ask(w, from, body, readFor, func(r *reply) {
 		if r == nil {
 			done(nil, ErrUnreached)
 			return
@@ -319,8 +327,10 @@ func (s *Service) fetchFrom(w *search, from *candidate, done func([]Row, error))
 			done(nil, fmt.Errorf("%w%s", ErrCut, strings.TrimPrefix(failure, ErrCut.Error())))
 		case failure != "":
 			done(nil, errors.New(failure))
+		case !readDoubts(r.Reader, rows) && hasMarks:
+			done(s.withOwnMarks(w.query, rows))
 		default:
-			done(readDoubts(r.Reader, rows), nil)
+			done(rows, nil)
 		}
 	})
 }
