@@ -6,7 +6,7 @@
 
 **Cause.** Writers were counted by metric, and newcomers were allowed for only once a silence had been seen.
 
-**Fix.** A selector also tallies each group's writers. An alert is held while its own group has fewer than it had, and all groups together do too. That ends for good once any of them is back.
+**Fix.** A selector also tallies each group's writers. An alert is held while its own group has fewer than it had, and all groups together do too. That ends for good once fewer are silent than at first ([a later fix](a-held-alert-ended-with-a-restart.md)).
 Nodes that have joined since the rule last held are expected to write as the others do.
 
 | Other option | Why not |
@@ -15,7 +15,7 @@ Nodes that have joined since the rule last held are expected to write as the oth
 | Go by the own group alone | An alert by `pod` or `version` would outlast the deploy that cured it. |
 | A fingerprint of each metric's writers | It adds bytes to every metric in every summary, and tells only one change at a time. |
 
-**Tests.** `state.TestAnAlertOfAGroupOutlastsTheSilenceOfItsOwnWriters`, `promquery.TestAGroupOfAMetricHasItsOwnWriters`, and `state.TestAnAlertOutlastsTheSilenceOfItsWriters`. One case of the last had demanded an end when nodes without writers join in the very epoch of a recovery. Those counts are also the counts of a hang, so it now has them join an epoch sooner.
+**Tests.** `state.TestAnAlertOfAGroupOutlastsTheSilenceOfItsOwnWriters`, `promquery.TestAGroupOfAMetricHasItsOwnWriters`, and `state.TestAnAlertOutlastsTheSilenceOfItsWriters`. One case of the last had demanded an end when nodes without writers join in the very epoch of a recovery. Those counts are also the counts of a hang, so that case is now a known issue, `state.TestAnAlertEndsAtOnceAsNodesWithoutWritersJoin`.
 
 **Cost.** That coincidence holds an alert until the newcomers write, or for an hour. So does a group that ends for good with none in its place. A rule that groups selects its series twice. A note has three more numbers, which earlier releases pass over.
 

@@ -43,8 +43,8 @@ type Alert struct {
 	// Silenced is set if some of them were silent when the rule was last evaluated, and it did not hold.
 	Silenced bool `json:",omitzero"`
 	// Group is the most writers that its own group of series had at Seen, and Groups the most that all groups have had together.
-	// Lacking is how many of the first are silent, and have not moved to another group, as in a deploy.
-	// Group falls to 0 once any is back, since its writers then come and go, as those of a rare route do.
+	// Lacking is how many of the first fell silent, and did not move to another group, as in a deploy. It does not rise, since those that follow may only be restarting.
+	// Group falls to 0 once fewer are silent, since its writers then come and go, as those of a rare route do.
 	Group, Groups, Lacking int `json:",omitzero"`
 	// Receivers must be told what was so at Due. Told has the last epoch of which each was.
 	Due  int64            `json:",omitzero"`
@@ -158,13 +158,16 @@ func writersOf(a *Alert, outcomes []Outcome) (all, group, groups Writers) {
 	return all, group, groups
 }
 
+// scaled returns how many writers there should be of those that an alert had, if the nodes that have come or gone are like the rest.
+func (a *Alert) scaled(had, nodes int) int { return had + (nodes-a.Nodes)*had/max(a.Nodes, 1) }
+
 // silentOf returns how many are silent of the writers that an alert had, now that so many nodes are counted. Under a hundredth count as none.
 func (a *Alert) silentOf(had int, w Writers, nodes int) int {
 	want := had
-	if joined := nodes - a.Nodes; joined < 0 { // Nodes that have gone count as lost, unless they were retired.
+	if joined := nodes - a.Nodes; joined < 0 && !a.Silenced { // Nodes that have gone count as lost, unless they were retired.
 		want += joined * max(w.Metrics, 1)
-	} else if a.Silenced || a.Lapsed == 0 { // Newcomers do not stand in for the silent.
-		want += joined * had / max(a.Nodes, 1)
+	} else if a.Silenced || a.Lapsed == 0 { // Nodes that come or go neither stand in for the silent nor explain them.
+		want = a.scaled(had, nodes)
 	}
 	if 100*(want-w.Newest) < min(had, a.Nodes) {
 		return 0
@@ -175,10 +178,10 @@ func (a *Alert) silentOf(had int, w Writers, nodes int) int {
 // countWriters takes those of an evaluation in which the rule did not hold.
 func (a *Alert) countWriters(outcomes []Outcome, nodes int) {
 	all, group, groups := writersOf(a, outcomes)
-	if lacking := min(a.silentOf(a.Group, group, nodes), max(a.Groups+min(nodes-a.Nodes, 0)-groups.Newest, 0)); lacking < a.Lacking {
+	if a.Lacking == 0 {
+		a.Lacking = min(a.silentOf(a.Group, group, nodes), max(a.Groups+min(nodes-a.Nodes, 0)-groups.Newest, 0))
+	} else if most := max(nodes, a.Nodes); min(a.silentOf(a.Group, group, most), a.scaled(a.Groups, most)-groups.Newest) < a.Lacking { // A node that goes brings no writer back.
 		a.Group, a.Lacking = 0, 0
-	} else {
-		a.Lacking = lacking
 	}
 	a.Silenced = a.Lacking > 0 || a.silentOf(a.Writers, all, nodes) > 0
 }

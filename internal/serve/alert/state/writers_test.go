@@ -15,20 +15,23 @@ func TestAnAlertOutlastsTheSilenceOfItsWriters(t *testing.T) {
 		epochs []epoch
 		fires  bool
 	}{
-		"the slow node recovers":            {[]epoch{{true, 4, 4}, {false, 4, 4}}, false},
-		"its writer hangs":                  {[]epoch{{true, 4, 4}, {false, 4, 3}, {false, 4, 3}}, true},
-		"all writers hang":                  {[]epoch{{true, 4, 4}, {false, 4, 0}}, true},
-		"its writer is back, and is quick":  {[]epoch{{true, 4, 4}, {false, 4, 3}, {false, 4, 4}}, false},
-		"it hangs after another has":        {[]epoch{{true, 4, 4}, {true, 4, 3}, {true, 4, 4}, {false, 4, 3}}, true},
-		"its node is retired":               {[]epoch{{true, 4, 4}, {false, 3, 3}}, false},
-		"only some nodes ever write":        {[]epoch{{true, 9, 2}, {false, 9, 2}}, false},
-		"nodes without writers have joined": {[]epoch{{true, 4, 4}, {true, 9, 4}, {false, 9, 4}}, false},
-		"a writer joins as it hangs":        {[]epoch{{true, 5, 5}, {false, 6, 5}}, true},
-		"newcomers write an epoch later":    {[]epoch{{true, 4, 4}, {false, 9, 4}, {false, 9, 9}}, false},
-		"a writer joins during the hang":    {[]epoch{{true, 5, 5}, {false, 5, 4}, {false, 6, 4}, {false, 6, 5}}, true},
-		"it is back after such a join":      {[]epoch{{true, 5, 5}, {false, 5, 4}, {false, 6, 5}, {false, 6, 6}}, false},
-		"it hangs after another has left":   {[]epoch{{true, 5, 5}, {true, 4, 4}, {false, 4, 3}}, true},
-		"one epoch had unusually many":      {[]epoch{{true, 900, 500}, {true, 900, 560}, {false, 900, 505}}, false},
+		"the slow node recovers":              {[]epoch{{true, 4, 4}, {false, 4, 4}}, false},
+		"its writer hangs":                    {[]epoch{{true, 4, 4}, {false, 4, 3}, {false, 4, 3}}, true},
+		"all writers hang":                    {[]epoch{{true, 4, 4}, {false, 4, 0}}, true},
+		"its writer is back, and is quick":    {[]epoch{{true, 4, 4}, {false, 4, 3}, {false, 4, 4}}, false},
+		"it hangs after another has":          {[]epoch{{true, 4, 4}, {true, 4, 3}, {true, 4, 4}, {false, 4, 3}}, true},
+		"its node is retired":                 {[]epoch{{true, 4, 4}, {false, 3, 3}}, false},
+		"only some nodes ever write":          {[]epoch{{true, 9, 2}, {false, 9, 2}}, false},
+		"nodes without writers have joined":   {[]epoch{{true, 4, 4}, {true, 9, 4}, {false, 9, 4}}, false},
+		"a writer joins as it hangs":          {[]epoch{{true, 5, 5}, {false, 6, 5}}, true},
+		"newcomers write an epoch later":      {[]epoch{{true, 4, 4}, {false, 9, 4}, {false, 9, 9}}, false},
+		"a writer joins during the hang":      {[]epoch{{true, 5, 5}, {false, 5, 4}, {false, 6, 4}, {false, 6, 5}}, true},
+		"it is back after such a join":        {[]epoch{{true, 5, 5}, {false, 5, 4}, {false, 6, 5}, {false, 6, 6}}, false},
+		"it hangs after another has left":     {[]epoch{{true, 5, 5}, {true, 4, 4}, {false, 4, 3}}, true},
+		"another node stops during the hang":  {[]epoch{{true, 9, 2}, {false, 9, 1}, {false, 8, 1}}, true},
+		"its node is retired during the hang": {[]epoch{{true, 4, 4}, {false, 4, 3}, {false, 3, 3}}, false},
+		"it is back after another has left":   {[]epoch{{true, 4, 4}, {false, 4, 3}, {false, 3, 2}, {false, 3, 3}}, false},
+		"one epoch had unusually many":        {[]epoch{{true, 900, 500}, {true, 900, 560}, {false, 900, 505}}, false},
 	} {
 		s := New()
 		for _, e := range c.epochs {
@@ -109,6 +112,55 @@ func TestAHangAmongFewWritersDoesNotEndItsAlertAsTheFleetChanges(t *testing.T) {
 		}
 		if len(s.Ended) > 0 {
 			t.Error("it is resolved")
+		}
+	})
+}
+
+func TestAHeldAlertOfAGroupOutlastsChangesToOtherNodes(t *testing.T) {
+	// The rule holds only in the first epoch, and one of the group's writers hangs in the second.
+	type epoch struct{ nodes, own, all int }
+	for name, epochs := range map[string][]epoch{
+		"a writer of another group restarts": {{4, 1, 5}, {4, 0, 4}, {3, 0, 3}, {4, 0, 3}, {4, 0, 4}},
+		"a node with no writer restarts":     {{4, 1, 4}, {4, 0, 3}, {3, 0, 3}, {4, 0, 3}},
+		"its other writer restarts":          {{4, 2, 6}, {4, 1, 5}, {3, 0, 3}, {4, 0, 3}, {4, 1, 5}},
+		"two nodes restart together":         {{5, 3, 8}, {5, 2, 7}, {3, 2, 5}, {5, 2, 7}},
+		"a writer of another group leaves":   {{4, 1, 5}, {4, 0, 4}, {3, 0, 3}},
+		"a writer of another group joins":    {{4, 1, 5}, {4, 0, 4}, {5, 0, 5}},
+	} {
+		s := New()
+		apply := func(e epoch, holds ...*Alert) {
+			of := func(n int) func(map[string]string) Writers {
+				return func(map[string]string) Writers { return Writers{1, n, n} }
+			}
+			s.Epoch++
+			o := Outcome{Every: 1, Holds: holds, Writers: of(e.nodes), OwnGroup: of(e.own), AllGroups: of(e.all)}
+			s.Apply(1, Side{Nodes: e.nodes, Expected: e.nodes, DoubtFor: 360, Lost: func(int64, int64) int { return 0 }}, o)
+		}
+		apply(epochs[0], &Alert{})
+		for _, e := range epochs[1:] {
+			apply(e)
+		}
+		if len(s.Open) == 0 {
+			t.Errorf("if %s, the alert ends during the hang", name)
+		}
+		last := epochs[len(epochs)-1]
+		if apply(epoch{last.nodes, last.own + 1, last.all + 1}); len(s.Open) > 0 {
+			t.Errorf("if %s, the alert outlasts the hang", name)
+		}
+	}
+}
+
+// With one newcomer these are also the counts of a writer that joins as another hangs.
+func TestAnAlertEndsAtOnceAsNodesWithoutWritersJoin(t *testing.T) {
+	known.Bug(t, "An alert can last an hour if nodes without writers join as it recovers", "it still fires", func(t *testing.T) {
+		s, o := New(), Outcome{Every: 1, Holds: []*Alert{{}}, Writers: func(map[string]string) Writers { return Writers{1, 4, 4} }}
+		for _, nodes := range []int{4, 9} {
+			s.Epoch++
+			s.Apply(1, Side{Nodes: nodes, Expected: nodes, DoubtFor: 360, Lost: func(int64, int64) int { return 0 }}, o)
+			o.Holds = nil
+		}
+		if len(s.Open) > 0 {
+			t.Error("it still fires")
 		}
 	})
 }
