@@ -20,6 +20,9 @@ Marks of minutes and hours are added up into those of hours and days, which last
 - That an hour's mark needs its row. A backfill's hour is made only when its booking's hour ends, so replicas with every part called it dropped.
 
 **What is left.** A sum that reaches a full node over two minutes late may only have been added up again, so it leaves a weighted mark. If it was new, and another region dated at least as many writes to that hour within the same hour, nothing shows the loss.
-An hour that is marked as lost stays so, even if its rows arrive after a ceiling is raised. After eight days a mark stands for its whole day. Earlier releases pass no marks on.
+An hour that is marked as lost stays so, even if its rows arrive after a ceiling is raised. After eight days a mark stands for its whole day. Earlier releases pass no marks on, so [a reader applies its own](bugs/an-old-replica-hid-dropped-time.md) to their replies.
+
+Rows that have only ever had one keeper leave no mark when its disk is lost. That happens when all other nodes are full and have a quarter of its room. The random check met it as windows that were refused as empty, and was at first only guarded against it.
+A direct test then gave a day that was `final` with 18 of 24 writes, in 2 of 4 placements: the keeper's own writes had no other copy. Marking every row of a lone keeper might mend the sign, but full nodes decline the ties on which marks travel. That has not been tried.
 
 **Cost.** A trailing field in requests for rows and in replies to reads, both absent while nothing is dropped. The file `dropped` has the marks after its former fields. It holds at most 4,096, and past that whole hours are marked.

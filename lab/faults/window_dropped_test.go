@@ -13,6 +13,7 @@ import (
 	"peerstat/internal/protocol/past"
 	"peerstat/internal/protocol/settle"
 	"peerstat/internal/testtool"
+	"peerstat/internal/testtool/known"
 	"peerstat/lab/scenario"
 )
 
@@ -153,7 +154,33 @@ func TestOneSmallDiskKeepsNoImportOpen(t *testing.T) {
 	}
 }
 
-// hasPeerAsRoomy reports whether another node keeps a machine's rows. Those with a quarter of its room leave them to it.
+func TestWindowsAreExactOrOpenOnceTheOnlyRoomyDiskIsLost(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, "Among full disks, the loss of the only large one can leave no sign", "are final with", func(t *testing.T) {
+		for roomy := range 4 {
+			s := openImporters(t, time.Minute)
+			for m := range s.disks {
+				if m != roomy {
+					s.disks[m].Ceiling = 8 << 10
+				}
+			}
+			first := s.ago(2, 24*time.Hour)
+			s.importHours(first, 24)
+			s.until(s.Now() + 10*time.Minute)
+			if r, got, want := s.read(first, first+24*time.Hour, node.Ask{}); got != want {
+				known.Errorf(t, "while #%d has its disk the day has %v of %v: %v", roomy, got, want, r)
+			}
+			s.Kill(roomy)
+			s.disks[roomy] = settle.Memory{}
+			s.Start(roomy, scenario.SameDisk)
+			s.until(s.Now() + 4*time.Minute)
+			s.wantExactOrOpen(first, first+24*time.Hour, 24*time.Hour)
+			s.wantExactOrOpen(first, first+24*time.Hour, time.Hour)
+		}
+	})
+}
+
+// hasPeerAsRoomy reports whether another node keeps a machine's rows. Those with a quarter of its room leave them to it, which is the known issue above.
 func (s *importers) hasPeerAsRoomy(machine int) bool {
 	return slices.ContainsFunc(s.all, func(m int) bool { return m != machine && 4*s.disks[m].Ceiling > s.disks[machine].Ceiling })
 }
