@@ -10,7 +10,7 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [a-pair-that-ran-alone](a-pair-that-ran-alone.md) | If a small fleet outgrows 3, 7 or 15 nodes behind a cut, and every disk that knew of the newcomer is lost, those epochs stay owed for eight days. |
 | [the-storm](../the-storm.md#200000-agents) | Among 200,000 agents, one collapsed host makes every epoch late, and up to 13 other nodes end on another answer. A root on a slow host once left a fifth of the fleet out. |
 | [a-final-minute-ahead-of-its-rows](a-final-minute-ahead-of-its-rows.md) | If a returning node's rows take over 40 s to rise, its live answers add to a final minute with no sign. |
-| [marks-of-dropped-rows](../marks-of-dropped-rows.md) | A dated sum that reaches a full node over two minutes late can be dropped with no sign, if another region dated as many writes to that hour. Nodes with a quarter of one peer's room leave all rows to it, and the history then has one copy. |
+| [marks-of-dropped-rows](../marks-of-dropped-rows.md) | A dated sum that reaches a full node over two minutes late can be dropped with no sign, if another region dated as many writes to that hour. After an import that fills a fleet with an agent of be262857, hours that are whole can stay marked as dropped. |
 | [a-vote-that-two-log-lines-won](a-vote-that-two-log-lines-won.md) | Numbered log fields are misread with no flag if most lines have an empty column, or every user's name has a blank. |
 | [a-start-time-that-hid-a-scraped-gap](a-start-time-that-hid-a-scraped-gap.md) | A scraped gap is not flagged if its total is under about 10,000, and the exporter dates it as new. |
 | [a-move-that-is-undone](a-move-that-is-undone.md) | Windows can wait for a running node that changed folders after crashes. |
@@ -90,6 +90,8 @@ An entry says so if part of its fault is left.
 - [StatsD mistook where a tag ended and an IPv6 member began](an-address-after-a-tag.md)
 - [An alert ended when its writer hung](an-alert-ended-when-its-writer-hung.md)
 - [An alert had the wrong writers](an-alert-had-the-wrong-writers.md)
+- [A group's held alert ended when another node restarted](a-held-alert-ended-with-a-restart.md)
+- [One replica of an earlier release hid dropped time](an-old-replica-hid-dropped-time.md)
 - [A step back of the clock made an answer final early](an-answer-that-was-final-early.md)
 - [An unreadable row passed for an empty one](an-unreadable-row-passed-for-an-empty-one.md)
 - [An unreadable row was owed twice](an-unreadable-row-was-owed-twice.md)
