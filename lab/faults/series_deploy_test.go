@@ -2,6 +2,7 @@ package faults
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"peerstat/internal/testtool"
 	"peerstat/internal/testtool/known"
 	"peerstat/lab/aim"
+	"peerstat/lab/check"
 	"peerstat/lab/scenario"
 )
 
@@ -104,6 +106,8 @@ func deployOnBusyHosts(t *testing.T, seed uint64, perCore int, stopTakes time.Du
 	f.until(f.Open(scaleIn))
 	for m := range s.Nodes {
 		if !f.Running(m) {
+			// The checker reports a slow stop too, if it falls in the last calm epoch. Anything else that is wrong is another fault.
+			f.checkExcusing(func(v check.Violation) bool { return v.IsLateness() || strings.Contains(v.String(), "still ran") })
 			t.Fatalf("#%d has not restarted", m)
 		}
 	}
