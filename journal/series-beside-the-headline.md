@@ -14,13 +14,12 @@ These are 2,500 nodes at e930e7f9, with two calm closes and then eight with cras
 | --- | --- | --- | --- |
 | No series, on seed 3 | 0.97 s | | |
 | Series | 1.59, 1.37 s | 1.68 s | 3.7, 3.0 s |
-| **Chosen:** each row leaves at a moment of its own, 1.2 to 2 s after the close | 1.75, 1.10 s | 1.55 s | 4.0, 3.0 s |
+| Each row leaves at a moment of its own, 1.2 to 2 s after the close | 1.75, 1.10 s | 1.55 s | 4.0, 3.0 s |
 | That, shards' revisions 1 to 2 s apart, and their waits for children bounded as the headline's are | 1.35, 1.13 s | 1.36 s | 5.1, 3.5 s |
 
-The gain is small beside the spread of the epochs: in 14 of the 20, first was earlier. Rows are still sent by the time at which they were due in any case, but a disk that is lost in between loses about a second more.
-With no series the same change gained nothing, so those fleets are left as they were, and so are those of up to 1,024 nodes.
+The gain is small beside the spread of the epochs: in 14 of the 20, first was earlier. With no series the same change gained nothing. The last row buys the headline's time with the series'.
 
-The last row buys the headline's time with the series', and was not kept.
+**Neither was kept.** I landed the rows' delay on those figures, and took it out after [a larger run](#ten-thousand-nodes), in which it cost the series an epoch.
 
 **Closing the shards later gains nothing.** With 0.8 s, first was 2.0 and 2.2 s on average, against 2.1 and 1.8. The shards' offers then meet the headline on its way down.
 Nor does holding every row until 2 s, when they all leave at once: on one seed first was 2.1 s, against 1.8.
@@ -41,6 +40,20 @@ So in a fleet of over 1,024 nodes and at least eight regions, the headline's reg
 With 1,200 nodes and 5,000 series, every epoch stayed whole and right, and first was under 0.9 s. Readers had the series within 1.4 s if every other node was upgraded. If whole regions were, it took 2.5 to 7.6 s, and a node sent up to three times the bytes.
 
 Giving the shards their own tree inside a region would also spare the regions' heads. But every node would then have other parents to find and test for each lane, and a mixed fleet would disagree in every region. It was not tried.
+
+## Ten thousand nodes
+
+These are single runs of the labelled day on seed 72062, for two epochs. That seed has no cut: crashes alone leave 94% of the nodes connected. All but the first row have the cures for [the storm](the-storm.md).
+
+| | Whole | First | Readers have the series | Mean |
+| --- | --- | --- | --- | --- |
+| cdb00edb, with one root for both | 2 | 4.4, 1.5 s | 11.6, 4.9 s | 60, 52 KB |
+| One root, and rows delayed | 0 | 11.8, 4.5 s | Never | 94, 146 KB |
+| Roots apart, and rows delayed | 1 | 0.9, 1.2 s | 11.3 s, never | 102, 142 KB |
+| **Chosen:** roots apart | 2 | 1.3, 1.5 s | 7.3, 3.6 s | 44, 44 KB |
+
+With the rows delayed a shard's root took 22 to 32 MB, against about 10. I did not trace why. The rows then meet the shards on their way up.
+And their burst at the first total leaves nine nodes in ten strained, which keeps them from searching while a shard is late. If that is the reason, the series are held together by an accident.
 
 ## What is left
 

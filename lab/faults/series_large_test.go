@@ -1,13 +1,10 @@
 package faults
 
 import (
-	"net/netip"
 	"testing"
-	"time"
 
 	"peerstat/internal/base/ident"
 	"peerstat/internal/protocol/engine"
-	"peerstat/internal/protocol/link"
 	"peerstat/internal/protocol/lot"
 	"peerstat/internal/protocol/rollcall"
 	"peerstat/internal/testtool"
@@ -30,7 +27,7 @@ func winner(s *scenario.Scenario, lane engine.Lane) (best uint32) {
 	return best
 }
 
-func TestALargeFleetsSeriesKeepOutOfTheHeadlinesWay(t *testing.T) {
+func TestALargeFleetsSeriesHaveNoRootInTheHeadlinesRegion(t *testing.T) {
 	testtool.Long(t)
 	t.Parallel()
 	o := scenario.Options{Seed: 1, Nodes: 1040, Day: scenario.Lossy, Epochs: 1, SeriesOptions: scenario.SeriesOptions{PerNode: 20, SeriesShardBytes: 1 << 20}}
@@ -38,7 +35,7 @@ func TestALargeFleetsSeriesKeepOutOfTheHeadlinesWay(t *testing.T) {
 	for ; winner(s, engine.Headline) != winner(s, engine.SeriesShard(0, 1)); s = plan(t, o) {
 		o.Seed += lot.Term
 	}
-	makers, early, inTime := map[engine.Lane]uint32{}, 0, map[int]bool{}
+	makers := map[engine.Lane]uint32{}
 	watched := func(h *engine.Host) engine.Engine {
 		made := h.Made
 		h.Made = func(epoch int64, lane engine.Lane, fingerprint uint64) {
@@ -48,25 +45,10 @@ func TestALargeFleetsSeriesKeepOutOfTheHeadlinesWay(t *testing.T) {
 		}
 		return rollcall.New(h)
 	}
-	tap := func(at time.Duration, machine int, _ netip.AddrPort, payload []byte) {
-		after := at - s.Calendar().Close(s.Warmup)
-		link.Describe(payload, func(kind string, _ int) {
-			switch {
-			case kind != link.KindRows.String() || after < 0:
-			case after < time.Second:
-				early++
-			case after < 2100*ms:
-				inTime[machine] = true
-			}
-		})
-	}
-	f := startWith(t, s, sim.Options{Engine: watched, Tap: tap, Unchecked: true})
+	f := startWith(t, s, sim.Options{Engine: watched, Unchecked: true})
 	f.until(s.End())
 	f.check()
 	if shard, made := makers[engine.SeriesShard(0, 1)]; !made || shard == makers[engine.Headline] {
 		t.Errorf("the regions of the lanes' roots are %v", makers)
-	}
-	if early > o.Nodes/10 || len(inTime) < o.Nodes {
-		t.Errorf("%d datagrams of rows left in the first second, and %d nodes sent theirs in the next", early, len(inTime))
 	}
 }
