@@ -32,6 +32,7 @@ The two ages in a summary are gone, with the guess from the write log.
 
 **Wrong guesses.** We took two totals in a row for proof against one change of side. But a total is open for an epoch and a half, so one node can carry two across. The first rule had that fault too.
 We also let newcomers be witnesses after one total, which may have crossed a cut. And a dormant voter that is present must count against a quorum, since it may be deaf.
+A stopping node's vote must not count either: its peers have its summary before the close, and one of them took it across a cut.
 A tester then showed [three more faults](bugs/a-second-crash-ended-the-quorum.md).
 
 ## Checks

@@ -29,10 +29,11 @@ func TestNoScheduleMakesBothSidesOfACutQuorums(t *testing.T) {
 	}
 }
 
-// In the first two, one node carried two totals across the cut. In the last, votes woke before a witness had said that they had ended.
+// In the first two, one node carried two totals across the cut. In the third, votes woke before a witness had said that they had ended.
+// In the last, the votes of stopping nodes counted on both sides.
 func TestSchedulesThatOnceMadeTwoQuorums(t *testing.T) {
 	t.Parallel()
-	for _, number := range []uint64{76, 595, 434} {
+	for _, number := range []uint64{76, 595, 434, 2166} {
 		t.Run(fmt.Sprint(number), func(t *testing.T) { playSchism(t, number) })
 	}
 }

@@ -79,11 +79,12 @@ type watch struct {
 
 // IsQuorum reports whether a total's nodes are the one side that may act for the fleet.
 func (r *Roster) IsQuorum(t *total.Total) bool {
-	present, absent := t.Counted+t.Idle, r.absentVoters(t)
+	present, absent, all := t.Counted+t.Idle, r.absentVoters(t), r.view(t).all
 	switch {
 	case r.Unsure || !r.IsMajority(t):
 		return false
-	case holdersIn(t)-t.Dormant > absent+t.Dormant: // A dormant voter may not hear this total, and wake elsewhere.
+	// A dormant voter may not hear this total, and wake elsewhere. One that stops has given its summary to peers, who may take it to both sides of a cut.
+	case holdersIn(t)-t.Dormant-all.Stopping-all.Leaving > absent+t.Dormant:
 		return true
 	}
 	return total.NearlyAll(present, present+absent+r.StoppedBefore(t)) && (absent == 0 || !t.MissesPeers)
