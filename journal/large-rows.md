@@ -28,7 +28,7 @@ Labels that the peer has cost nothing. A new UUID in a sorted list has 13.2 byte
 
 | MB sent by a node in a minute | The least | Before | Now |
 | --- | --: | --: | --: |
-| Steady, from the second whole minute on | 1.8 | 77 to 90 | 3.3 |
+| Steady, once peers have a whole minute | 1.8 | 77 to 90 | 3.3 |
 | Uneven | 1.8 | Not run | 9 to 13 |
 | Changing | 9.6 | Not run | 14 to 17 |
 | Distributions | Not worked out | Not run | 15 to 22 |
@@ -69,6 +69,9 @@ These ran the steady load, with no fault. The bytes are those of the second minu
 | be262857 | Not in 125 s | 82 | 459 | 23 | 32, 67 ms |
 | This build | 61 s | 16 | 331 | 20 | 37, 81 ms |
 | be262857 | Not in 125 s | 87 | 453 | 23 | 30, 89 ms |
+| This build | 65 s | 24 | 311 | 22 | 54, 73 ms |
+| be262857 | Not in 125 s | 86 | 500 | 22 | 23, 97 ms |
+| This build | 65 s | 20 | 265 | 20 | 35, 69 ms |
 
 Rows of up to 64 KiB are not touched. A calm simulated fleet takes 1,269, 1,025 and 739 bytes a node and epoch with 10, 100 and 1,000 nodes.
 
@@ -77,7 +80,7 @@ With a kill of 15 s and then a cut of 40 s, every minute was exact by region. A 
 | Seconds from a minute's end until it was read as final | Around the faults | Calm |
 | --- | --- | --- |
 | Uneven | 94, 121, 125 | 64 to 75 |
-| Changing | 93, 122, 124 | 61 to 64 |
+| Changing | 93, 122, 124 | 61 to 65 |
 | Distributions | 122, 121, 123 | |
 
 A fleet of 40,000 series went from be262857 to this build node by node, back, and forward again. Every minute was exact.
@@ -100,20 +103,22 @@ A node of such a fleet holds about twelve rows of each minute: three processes',
 | --- | --- |
 | Drop the sums that are only caches, and evict minutes behind their subtotals | Not built. Seven streams of 16 rows still take 1.2 GB. |
 | Store every large row as a patch | Not built. A rollback would hide rows that be262857 has room for. |
-| **Pack minutes once recent ones would be evicted** | The uneven load's gigabyte became 56 to 63 MB, and grew by 3 to 7 MB a calm minute. |
+| **Pack minutes once recent ones would be evicted** | One node's gigabyte of the uneven load became 56 MB, and grew by 3 to 7 MB a calm minute. |
 | **Spacers between large rows** | The steady load's writes fell from 660 to 330 MB a minute. |
 
 | MB written by a node in a minute | Steady | Uneven | Changing |
 | --- | --: | --: | --: |
-| Before | 450 to 600 | | |
-| While all fits | 330 | 270 to 310 | 120 to 150 |
-| Once it packs | | 75 | 53 |
+| Before | 450 to 660 | | |
+| While all fits | 265 to 330 | 270 to 310 | 120 to 150 |
+| Once it packs | | 75 | 45 to 53 |
 
 The least is the log's entries once, and each row's news once, which is about 15 MB. We are not within twice that.
 The log writes the whole row twice at each close, as a checkpoint and a snapshot, which is 50 of the uneven load's 75. A store that has room writes what be262857 can read.
 
 ## What is left
 
+- The changing load grew by 12 to 22 MB a minute even when packed, which is about a gigabyte an hour. So it still needs more than the default `--max-history`.
+  Probably samples understate what a sum shares with its parts, since a third of them span two labels, and so too many rows become bases. Distributions were not run long enough to pack.
 - Hours are not packed. At 250,000 UUIDs a node keeps about 100 MB of each, so a gigabyte should last under half a day. `history_full` says so early.
 - A node that packed took about 37 s of CPU a minute, where it took 23 before. The collector was 45% of that, since each buffer of 6 MB is more than the heap's room. A cache of bases was added afterwards, and not timed by itself.
 - A sum of one part is decoded and encoded at each of four levels, which takes 0.4 to 1.6 s each.
