@@ -34,18 +34,20 @@ The middle columns had a ceiling of 56 MiB. In an hour each counter series had 6
 
 ## Real agents
 
-Each line is one run, on three cores that had other work too. The figure is the highest resident memory of any agent, in MB.
+Each figure is of one run, on three cores that had other work too. The 2,500 is a tester's. The figure is the highest resident memory of any agent, in MB.
 
 | Load | Before | The ceiling | With long labels threefold, and small pages of live rows |
 | --- | --: | --: | --: |
 | Three nodes, 60,000 new series an epoch, over ten minutes | 561 | 302 | |
-| The same across the turn of an hour | 2,500 | 360 | |
+| The same across the turn of an hour | 2,500 | 360 | 347, six minutes into its roll-up |
 | One node, 250,000 UUIDs and 19,800 distributions | | 384 | |
 | One node, 960,000 series an epoch | | 362 | |
 | One node, 25,000 new names a minute, across the turn of an hour | | 271 | |
 | One node, 10 MB of new random labels an epoch | | 462 | 427 |
 | One node, eight floods, two readers of all metrics, and a kill | | 876 | 593 |
 | Three nodes, three floods, two such readers | | | 558 |
+
+In the run that took 360, the agents were starved and still sent rows whole, and minutes stayed open for over ten minutes during the roll-up. In the later one, each minute that we read was exact and final after two to three.
 
 ## Wrong guesses
 
