@@ -11,4 +11,4 @@ We first asked for 30 s, the longest stop. But a starved node that is heard late
 
 **Tests.** `faults.TestANodeThatOnlyEverStoppedCleanlyIsNotAwaitedBesideItself` and `roster.TestAStoppedNodeThatIsHeardRunsUnlessItHasStoppedAgain`.
 
-**Cost.** If a restart's announcement is lost and no total has the node, peers learn of it up to 5 s later. A second stop that goes on for over 5 s after a heal can still pass for a restart.
+**Cost.** If a restart's announcement is lost and no total has the node, peers learn of it up to 5 s later. A second stop that goes on for over 5 s after a heal can still pass for a restart, which `roster.TestASecondStopThatIsHeardForLongIsNoRestart` shows.

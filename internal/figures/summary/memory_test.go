@@ -83,7 +83,12 @@ func TestANodesReadingsFoldToTheCeilingOnMemory(t *testing.T) {
 }
 
 func TestAPeriodFoldsItsChangingMetricsToTheCeilingOnMemory(t *testing.T) {
-	const steady, changing, epochs = 5000, 900, 4
+	addSteadyAndChanging(t, 5000, 900)
+}
+
+// addSteadyAndChanging adds up epochs of one counter whose series stay, and three whose series change. Only those may fold.
+func addSteadyAndChanging(t *testing.T, steady, changing int) {
+	const epochs = 4
 	names := floodNames(3)
 	var sum *Period
 	for epoch := range int64(epochs) {
@@ -98,7 +103,7 @@ func TestAPeriodFoldsItsChangingMetricsToTheCeilingOnMemory(t *testing.T) {
 			}
 		}
 		if sum = part; sum.Held() > memoryWithSlack {
-			t.Fatalf("%d epochs take %d bytes", epoch+1, sum.Held())
+			known.Errorf(t, "%d epochs take %d bytes", epoch+1, sum.Held())
 		}
 	}
 	sum, err := DecodePeriod(sum.Append(nil))
@@ -106,9 +111,12 @@ func TestAPeriodFoldsItsChangingMetricsToTheCeilingOnMemory(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, name := range names {
-		if got := sum.counter(name).Total().Int64(); got != changing*epochs {
-			t.Errorf("%s is %d", name, got)
+		if got := sum.counter(name).Total().Int64(); got != int64(changing*epochs) {
+			known.Errorf(t, "%s is %d", name, got)
 		}
+	}
+	if got := sum.counter("steady").Total().Int64(); got != int64(steady*epochs) {
+		known.Errorf(t, "steady is %d", got)
 	}
 	if m := sum.counter("steady"); len(m.Series) != steady || m.folds != nil {
 		t.Errorf("the largest metric, whose series do not change, has %d of them left", len(m.Series))
@@ -165,7 +173,11 @@ func TestTheSeriesShardsOfALiveAnswerShareTheCeilingOnMemory(t *testing.T) {
 }
 
 func TestAStoredRowOverTheCeilingOnMemoryIsReadWhole(t *testing.T) {
-	const series = 5000
+	storeAndRead(t, 5000)
+}
+
+// storeAndRead makes a row of three counters with so many series each, and wants them all in a window.
+func storeAndRead(t *testing.T, series int) {
 	stored := &Summary{Head: spanHead(1, 1)}
 	for _, name := range floodNames(3) {
 		var r Readings
@@ -182,7 +194,24 @@ func TestAStoredRowOverTheCeilingOnMemoryIsReadWhole(t *testing.T) {
 		if len(m.Series) != series {
 			t.Errorf("%s has %d series", m.Name, len(m.Series))
 		}
+		if got := m.Total().Int64(); got != int64(series) {
+			known.Errorf(t, "%s is %d", m.Name, got)
+		}
 	}
+}
+
+// Each counter is within the ceilings on series and labels that be262857 had.
+func TestACounterWithLongLabelsStaysExactWithinItsOwnCeilings(t *testing.T) {
+	t.Run("beside changing ones", func(t *testing.T) {
+		known.Bug(t, "A counter with long labels folds far below its ceiling on series", `whose series do not change, has \d+ of them left`, func(t *testing.T) {
+			addSteadyAndChanging(t, 13_000, 2500)
+		})
+	})
+	t.Run("on its way to a row", func(t *testing.T) {
+		known.Bug(t, "A counter with long labels folds far below its ceiling on series", `flood_\d has \d+ series`, func(t *testing.T) {
+			storeAndRead(t, 14_000)
+		})
+	})
 }
 
 // The sketch of 240 readings of full precision was left as it was, at 1,900 bytes, so that 17,000 of them passed MaxSize and folded.

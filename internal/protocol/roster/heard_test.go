@@ -5,9 +5,21 @@ import (
 	"time"
 
 	"peerstat/internal/protocol/link"
+	"peerstat/internal/testtool/known"
 )
 
 func TestAStoppedNodeThatIsHeardRunsUnlessItHasStoppedAgain(t *testing.T) {
+	hearSecondStop(t, 29*time.Second)
+}
+
+func TestASecondStopThatIsHeardForLongIsNoRestart(t *testing.T) {
+	known.Bug(t, "A second stop that takes over 5 s can pass for a restart", `that a stopping process may have sent`, func(t *testing.T) {
+		hearSecondStop(t, 34*time.Second)
+	})
+}
+
+// hearSecondStop has a stopped node's next process heard from 5 s after that stop until some time, and then for longer than any stop.
+func hearSecondStop(t *testing.T, until time.Duration) {
 	a, b := newPair()
 	stoppedAt := a.closeOf(rigEpoch)
 	a.now.Wall = stoppedAt + time.Minute
@@ -17,14 +29,17 @@ func TestAStoppedNodeThatIsHeardRunsUnlessItHasStoppedAgain(t *testing.T) {
 		return e.state
 	}
 	a.home.put(b.ownEntry(stopped, stoppedAt), 0)
-	if stateAfter(1, time.Second) != stopped || stateAfter(2, 5*time.Second) != stopped || stateAfter(2, 29*time.Second) != stopped {
+	if stateAfter(1, time.Second) != stopped || stateAfter(2, 5*time.Second) != stopped {
+		known.Errorf(t, "it runs, by the first datagram of a process")
+	}
+	if stateAfter(2, until) != stopped {
 		t.Error("it runs, by datagrams that a stopping process may have sent")
 	}
 	if stateAfter(2, 36*time.Second) != up {
-		t.Error("it has stopped, though it has been heard for longer than any stop")
+		known.Errorf(t, "it has stopped, though it has been heard for longer than any stop")
 	}
 	if held, _, _ := a.home.put(b.ownEntry(stopped, stoppedAt+35*time.Second), 0); held.state != stopped {
-		t.Error("a datagram of its second stop outlasts that stop")
+		known.Errorf(t, "a datagram of its second stop outlasts that stop")
 	}
 }
 
