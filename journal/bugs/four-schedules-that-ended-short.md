@@ -6,7 +6,7 @@
 | --- | --- | --- | --- |
 | `mixed` 7101831, with series | A spoke of a star borrows the bridge that it found in the epoch before, but borrowing did not renew it. So it searched in every other epoch, and once had too few datagrams left. | A bridge that brings a total is kept for the next epoch. | `TestTheSpokesOfAStarKeepTheLinkThatTheyHaveFound` |
 | `shapes` 7105020, with series | A spoke spent its datagrams on retries to parents that were cut off. Its one try of the hub was lost, and its next came 11 s later. The hub tried one link a second. | A node that eight peers use as a bridge shows its total over all its other links, up to four times before the last call. | `TestAHubThatIsLateFindsEverySpokeThatItKnows` |
-| `shapes` 7104771, with series | A node woke at 9.2 s and kept out of the headline, but closed its series shards after their totals had come. Their revisions at 11 s missed a far reader. | It keeps out of those too, unless its readings have already left for the headline. | `TestAVeryLateRevisionOfASeriesShardReachesEveryReader` |
+| `shapes` 7104771, with series | A node woke at 9.2 s and kept out of the headline, but closed its series shards after their totals had come. Their revisions at 11 s missed a far reader. | It keeps out of those too, unless its readings have already left for the headline. | `TestAVeryLateRevisionOfASeriesShardReachesEveryReader`, `rollcall.TestAVeryLateNodeRevisesAShardOnlyIfItsOwnReadingsLeftForTheHeadline` |
 | `slow` 7105468 | Not traced: it passed already, after other changes had redrawn it. | | |
 
 | Draws that fail | Before | After |
