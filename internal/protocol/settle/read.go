@@ -161,6 +161,7 @@ func (s *Service) expireReads() {
 	bytes := 0
 	for i, r := range slices.Backward(s.reads.open) {
 		if bytes += bytesOf(r.rows); r.waiters == nil && (r.until <= s.Now.Mono || bytes > maxSharedBytes) {
+			r.rows = nil // The read's timers still hold it, for up to readFor.
 			s.reads.open = slices.Delete(s.reads.open, i, i+1)
 		}
 	}
