@@ -94,6 +94,8 @@ These decisions shape the rest.
 | [settling-on-busy-hosts](settling-on-busy-hosts.md) | How fast may a strained node send its rows, and what should a read of them move? |
 | [dormant-votes](dormant-votes.md) | Dormant votes wake only beside witnesses |
 | [marks-of-dropped-rows](marks-of-dropped-rows.md) | Marks of dropped rows |
+| [hours-of-a-changing-fleet](hours-of-a-changing-fleet.md) | Hours of a changing fleet |
+| [large-rows](large-rows.md) | How do minutes of megabytes settle, and fit the disk? |
 
 ## Nodes and fleets
 

@@ -1,6 +1,6 @@
 # Why do 100,000 agents have a storm after their first fault?
 
-**The hosts were half idle, and the leaves were quick. The time went in waits that fed one another.** With those mended, 100,000 real agents held 14 epochs of 14, and *first* was 1.05 to 1.65 s in seven of the eight with crashes. [200,000 held none](#200000-agents), with one machine collapsed.
+**The hosts were half idle, and the leaves were quick. The time went in waits that fed one another.** With those mended, 100,000 real agents held every epoch of two runs. With crashes, *first* was 1.05 to 1.65 s in seven epochs of eight in one, and [1.4 to 3.7 s in the other](#old-and-new-on-the-same-machines), so the targets are missed. [200,000 held none](#200000-agents), with one machine collapsed.
 
 ## The questions for a cluster
 
@@ -68,6 +68,36 @@ Each has a simulated test, in `lab/faults/storm_test.go`. [The simulator's ablat
 | A new draw: gateways that send through their cells | Some | None |
 | A restarted deputy of 1,120: nodes of which it knows nothing, four epochs later | 990 | None |
 
+## Old and new on the same machines
+
+**100,000 agents** ran once each on the same 160 machines. The worst machine lost 42 to 56% of its CPU to other tenants in the new run, and 40 to 68% in the old.
+
+| | 6b3008b3 | be262857 |
+| --- | --- | --- |
+| Epochs that held | 24 of 24 | 9 of 10 |
+| *First*, calm | 0.88 to 2.81 s, with a median of about 1.3 | 1.45 to 2.82 s |
+| With pauses | 1.43, 2.84 | 1.81, 2.10 |
+| With crashes | 2.43, 3.71, 2.28, 1.50, 3.27, 1.36, 1.65, 2.84 | 3.50, 3.99, 4.80, 3.90 |
+
+With crashes a node of the new run sent 7.8 to 11.0 KB. All 320 reads of its minutes were exact and final. The old release had no storm on these machines, with 625 agents on each, as it had with 1,250.
+
+**10,000 agents with 5,000 series** took turns on 16 machines, and every epoch held. These are the eight epochs with crashes of each run.
+
+| | *First*, s |
+| --- | --- |
+| be262857 | 1.09, 2.50, 1.81, 2.96, 4.19, 1.17, 0.93, 1.12 |
+| | 1.39, 1.86, 1.79, 0.99, 1.12, 1.17, 1.09, 1.41 |
+| | 0.94, 1.60, 2.62, 1.99, 1.17, 1.29, 1.21, 2.32 |
+| 9b68ee07 | 0.91, 1.07, 0.78, 0.83, 1.42, 1.60, 1.15, 1.46 |
+| | 1.15, 1.15, 0.99, 0.93, 1.00, 0.94, 0.99, 0.98 |
+| | 0.98, 0.87, 1.15, 0.96, 1.04, 1.68, 1.10, 0.97 |
+
+A node sent 15 to 28 KB. Reads of `problems` had unheard nodes in 16 of 27 with the old release, and in none with the new. 9b68ee07 delayed a large fleet's rows, which 48246299 undid, and the runs were not made again. 49d829f did not run there.
+
+**2,900 agents** took turns on one quiet machine. In epochs with crashes, 49d829f's *first* was 0.57 to 0.84 s, at 9 to 27 KB. 43bb4776's median was about 0.6 s, at 7 to 13 KB, but **5 epochs of 24 took 1.63 to 1.90 s.** That is not traced.
+
+At 43bb4776 the crowded day held 16 epochs of 16, with *first* from 0.89 to 3.29 s, and 25 to 57 datagrams a node.
+
 ## 200,000 agents
 
 These ran once, at 9700d2cb, with 782 on each of 256 machines. **No epoch of 24 held.** No sum or count was wrong.
@@ -105,6 +135,11 @@ The three cures have simulated tests, but for the last, and have not run at this
 - **Capping every wait for children,** in calm fleets too. On the cold and starved days the stragglers are alive, so that cost a revision: the median *first* rose by 13 to 25% on two seeds of each. The cap now applies only after an epoch that lacked nodes.
 - **Greeting more slowly when a total lacks few nodes.** That would break promise 3 for a node whose only working link is from a holder that it has not heard of. Greeting ahead keeps the promise, and costs the same bytes, once. A fleet whose faults begin in its first minute still has the burst.
 - **We first suspected the root's CPU and the regions' rival totals.** The root used 0.5 s of CPU in an ordinary epoch with crashes. No region made a total of its own in the first traced run, and the storm came all the same.
+
+## A test that passes by its draw
+
+6b3008b3 lets every node of a starting fleet search at 2 s. With it, `TestACrowdGetsThroughSeedsThatAreShortOfCPU` passes, and without it that fails: its count is 1,256 against 1,131.
+Four other draws gave 1,352, 924, 1,103 and 1,473 with the change, and 1,492, 1,271, 1,396 and 1,495 without. **So no gain was shown,** and the test will fail again when another change moves its draws.
 
 ## Leads
 

@@ -9,6 +9,10 @@ Each entry says who found the bug, how it showed, its cause and its test. The [k
 | [stops-that-outlived-a-deploy](stops-that-outlived-a-deploy.md) | A minority whose disks took no save for over an epoch, and which then crashes, may pass for a quorum behind a cut. |
 | [a-pair-that-ran-alone](a-pair-that-ran-alone.md) | If a small fleet outgrows 3, 7 or 15 nodes behind a cut, and every disk that knew of the newcomer is lost, those epochs stay owed for eight days. |
 | [the-storm](../the-storm.md#200000-agents) | Among 200,000 agents, one collapsed host makes every epoch late, and up to 13 other nodes end on another answer. A root on a slow host once left a fifth of the fleet out. |
+| [the-storm](../the-storm.md#old-and-new-on-the-same-machines) | Among 2,900 agents with crashes, a fifth of the epochs take over 1.6 s, and none of 49d829f's do. |
+| [a-second-crash-ended-the-quorum](a-second-crash-ended-the-quorum.md) | Among three nodes, a death and a clean restart within about 30 s need `forget`. At be262857 they did not. |
+| `TestAStopOnBusyHostsTakesAtMostTwiceAsLong` | It excuses the checker's finding that a node still ran after 3 s. That also covers another node's stop of 3 to 6 s, and the test fails without it. |
+| [large-rows](../large-rows.md) | 250,000 new UUIDs a minute take about 1 GB of disk an hour. |
 | [a-final-minute-ahead-of-its-rows](a-final-minute-ahead-of-its-rows.md) | If a returning node's rows take over 40 s to rise, its live answers add to a final minute with no sign. |
 | [marks-of-dropped-rows](../marks-of-dropped-rows.md) | A dated sum that reaches a full node over two minutes late can be dropped with no sign, if another region dated as many writes to that hour. After an import that fills a fleet with an agent of be262857, hours that are whole can stay marked as dropped. |
 | [a-vote-that-two-log-lines-won](a-vote-that-two-log-lines-won.md) | Numbered log fields are misread with no flag if most lines have an empty column, or every user's name has a blank. |
@@ -32,6 +36,7 @@ An entry says so if part of its fault is left.
 - [A backfill that outran memory](a-backfill-that-outran-memory.md)
 - [A follower threw away a backlog that its agent refused for now](a-backlog-that-an-older-agent-refused.md)
 - [A binary position was confirmed and changed](a-binary-position-that-changed.md)
+- [A child that had just left](a-child-that-had-just-left.md)
 - [A client's text set a line's fields](a-clients-text-that-set-a-field.md)
 - [A recorder's Close sent nothing at SIGTERM](a-close-whose-context-had-ended.md)
 - [StatsD miscounted where a colon met tags in the name](a-colon-beside-tags-in-a-name.md)
@@ -46,13 +51,16 @@ An entry says so if part of its fault is left.
 - [A former name that was forgotten too soon](a-former-name-that-was-forgotten.md)
 - [A scraped gap went unflagged after one still scrape](a-gap-after-a-still-scrape.md)
 - [An OTLP gauge that moved between series counted twice](a-gauge-that-moved-between-series.md)
+- [A group's held alert ended when another node restarted](a-held-alert-ended-with-a-restart.md)
 - [A held alert lapsed in Alertmanager](a-held-alert-lapsed-in-alertmanager.md)
+- [A holding outlasted a rollback](a-holding-outlasted-a-rollback.md)
 - [A key on the nodes that were late](a-key-on-the-nodes-that-were-late.md)
 - [A stand-in passed for proof that no node had aged out](a-lapse-out-of-reach.md)
 - [A leap year's last day hung a read](a-leap-years-last-day-hung-a-read.md)
 - [A metric that first appeared in a recorder's backlog was not missed](a-metric-that-began-in-a-backlog.md)
 - [A scraped metric's gap was flagged only at its ends](a-metric-that-left-a-scraped-page.md)
 - [A new `per` kept the old use](a-new-per-kept-the-old-use.md)
+- [A new `per` refilled a spent quota](a-new-per-refilled-a-spent-quota.md)
 - [A new stream got an old epoch, and an old one lost a missed epoch](a-new-stream-got-an-old-epoch.md)
 - [A node that had run alone paid every other node's debts](a-node-that-ran-alone.md)
 - [A number that passed a full metric](a-number-that-passed-a-full-metric.md)
@@ -90,9 +98,8 @@ An entry says so if part of its fault is left.
 - [StatsD mistook where a tag ended and an IPv6 member began](an-address-after-a-tag.md)
 - [An alert ended when its writer hung](an-alert-ended-when-its-writer-hung.md)
 - [An alert had the wrong writers](an-alert-had-the-wrong-writers.md)
-- [A group's held alert ended when another node restarted](a-held-alert-ended-with-a-restart.md)
-- [One replica of an earlier release hid dropped time](an-old-replica-hid-dropped-time.md)
 - [A step back of the clock made an answer final early](an-answer-that-was-final-early.md)
+- [One replica of an earlier release hid dropped time](an-old-replica-hid-dropped-time.md)
 - [An unreadable row passed for an empty one](an-unreadable-row-passed-for-an-empty-one.md)
 - [An unreadable row was owed twice](an-unreadable-row-was-owed-twice.md)
 - [Blocked keys were not listed](blocked-keys-were-not-listed.md)
